@@ -58,6 +58,7 @@ type fieldNetwork struct {
 	bridge      namespace
 	invitePath  string
 	deviceCount int
+	portCount   int
 }
 
 type fieldDevice struct {
@@ -65,6 +66,7 @@ type fieldDevice struct {
 	t             *testing.T
 	dataDirectory string
 	invitePath    string
+	port          string // of eth0, on its bridge
 	process       *exec.Cmd
 }
 
@@ -88,17 +90,32 @@ func (n *fieldNetwork) startDevice(program string, environment ...string) *field
 
 // connectDevice returns a device at 192.0.2.N whose node is not yet started. The first device creates the mesh.
 func (n *fieldNetwork) connectDevice() *fieldDevice {
+	n.t.Helper()
+	return n.connectDeviceTo("bridge0", fmt.Sprint("192.0.2.", n.deviceCount+1))
+}
+
+func (n *fieldNetwork) connectDeviceTo(bridge, host string) *fieldDevice {
 	t := n.t
 	t.Helper()
 	n.deviceCount++
 	d := &fieldDevice{namespace: createNamespace(t), t: t, dataDirectory: t.TempDir(), invitePath: n.invitePath}
-	// The high index lists eth0 after the interfaces that a test adds. Linux honours it only if the port has one too.
-	requireNoError(t, n.bridge.configure(fmt.Sprintf("link add port%d index %d up master bridge0 type veth peer name eth0 index 200 netns %s", n.deviceCount, 100+n.deviceCount, d.namespace)))
-	requireNoError(t, d.configure("link set lo up", "link set eth0 up", fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", n.deviceCount)))
+	d.port = n.attachInterface(d.namespace, 0, bridge, host)
 	if n.deviceCount == 1 {
 		requireNoError(t, os.WriteFile(n.invitePath, d.runCeres("init"), 0o600))
 	}
 	return d
+}
+
+// attachInterface gives target the interface eth0 or eth1 with the address host/24, and returns its port on bridge.
+func (n *fieldNetwork) attachInterface(target namespace, index int, bridge, host string) (port string) {
+	n.t.Helper()
+	n.portCount++
+	port, name := fmt.Sprint("port", n.portCount), fmt.Sprint("eth", index)
+	// The high index lists it after the interfaces that a test adds. Linux honours it only if the port has one too.
+	requireNoError(n.t, n.bridge.configure(fmt.Sprintf("link add %s index %d up master %s type veth peer name %s index %d netns %s",
+		port, 1000+2*n.portCount, bridge, name, 200+index, target)))
+	requireNoError(n.t, target.configure("link set lo up", "link set "+name+" up", "address add "+host+"/24 dev "+name))
+	return port
 }
 
 func (d *fieldDevice) startNode(program string, flags, environment []string) {

@@ -27,15 +27,21 @@ func (d *fieldDevice) addHotspot(address string) {
 // setInputRules replaces the device's firewall.
 func (d *fieldDevice) setInputRules(rules ...string) {
 	d.t.Helper()
+	d.loadRuleset(d.t, "table inet test {\nchain input {\ntype filter hook input priority 0;\n"+strings.Join(rules, "\n")+"\n}\n}\n")
+}
+
+// loadRuleset replaces the nftables rules of the namespace.
+func (n namespace) loadRuleset(t *testing.T, ruleset string) {
+	t.Helper()
 	_, err := exec.LookPath("nft")
 	if err != nil {
-		d.t.Skipf("cannot filter packets: %v", err)
+		t.Skipf("cannot filter packets: %v", err)
 	}
-	command := d.newCommand("nft", "-f", "-")
-	command.Stdin = strings.NewReader("flush ruleset\ntable inet test {\nchain input {\ntype filter hook input priority 0;\n" + strings.Join(rules, "\n") + "\n}\n}\n")
+	command := n.newCommand("nft", "-f", "-")
+	command.Stdin = strings.NewReader("flush ruleset\n" + ruleset)
 	output, err := command.CombinedOutput()
 	if err != nil {
-		d.t.Fatalf("nft %q: %v: %s", rules, err, output)
+		t.Fatalf("nft %q: %v: %s", ruleset, err, output)
 	}
 }
 
@@ -145,21 +151,18 @@ func TestFirewalledDevicesJoinThroughSecondaryAddress(t *testing.T) {
 	devices[1].waitForListedAddress("192.0.2.101")
 }
 
-func TestLeaderThatReachesOneMemberResignsAndNamesCause(t *testing.T) {
+func TestLeaderThatReachesOneMemberWorksThroughItAndNamesIt(t *testing.T) {
 	devices := newFieldNetwork(t).startMesh(5)
 	isolated, others := splitLeader(t, devices)
 	isolated.setInputRules("udp dport 7420 ip saddr != " + others[0].getHost() + " drop")
 	for _, d := range others[1:] {
 		d.setInputRules("ip saddr " + isolated.getHost() + " drop")
 	}
-	if cause := isolated.waitForProblem("peers_unreachable", client.SeverityError).Cause; !strings.Contains(cause, "3 of 4") || !strings.Contains(cause, others[1].getHost()) {
-		t.Errorf("cause is %q; expected the three unreachable devices", cause)
+	waitForMesh(t, "the cut", devices)
+	isolated.waitForRelay(others[0], others[1:]...)
+	if cause := isolated.waitForProblem("single_relay", client.SeverityWarning).Cause; !strings.Contains(cause, others[0].getHost()) {
+		t.Errorf("cause is %q; expected the relay at %s", cause, others[0].getHost())
 	}
-	if status := isolated.getStatus(); status.HasMajority || status.Leader {
-		t.Errorf("the isolated device has HasMajority=%t and Leader=%t", status.HasMajority, status.Leader)
-	}
-	splitLeader(t, others)
-	requireCommits(t, "the cut", others)
 	for _, d := range devices {
 		d.setInputRules()
 	}
@@ -189,12 +192,13 @@ func TestDeviceThatLosesLargePacketsWorksAndNamesCause(t *testing.T) {
 
 func TestWrongAdvertisedAddressIsNamed(t *testing.T) {
 	network := newFieldNetwork(t)
-	network.startMesh(2)
+	devices := network.startMesh(2)
 	d := network.connectDevice()
 	d.startNode(executable, []string{"--advertise", "192.0.2.200:7420"}, nil)
-	if remedy := d.waitForProblem("address_unreachable", client.SeverityError).Remedy; !strings.Contains(remedy, "192.0.2.3:7420") {
+	if remedy := d.waitForProblem("address_unreachable", client.SeverityWarning).Remedy; !strings.Contains(remedy, "192.0.2.3:7420") {
 		t.Errorf("remedy is %q; expected the address that the peers see", remedy)
 	}
+	waitForMesh(t, "the start with a wrong address", append(devices, d))
 }
 
 // The name server never answers, and the resolver's own timeouts add up to more than conditionTimeout.

@@ -8,12 +8,49 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/reachability"
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/node/transport"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
-const remedyBlockedPath = "let UDP traffic to the mesh port pass between all devices: check firewalls, routes, NAT and the access point's client isolation"
+const (
+	remedyBlockedPath = "let UDP traffic to the mesh port pass between this device and any member that reaches them: check firewalls and routes"
+	remedyOpenDevice  = "give two devices an address that all sites can reach, or forward the mesh port to them and pass --advertise"
+)
 
-// diagnoseNetwork reports the checks of the direct paths that have failed, and the --peer names that do not resolve.
+// describePath returns the values of client.Peer.Path and RelayID.
+func describePath(device model.DeviceID, relays map[model.DeviceID]model.DeviceID) (path client.Path, relayID string) {
+	switch relay, isIndirect := relays[device]; {
+	case !isIndirect:
+		return client.PathDirect, ""
+	case relay == model.DeviceID{}:
+		return client.PathNone, ""
+	default:
+		return client.PathRelayed, relay.String()
+	}
+}
+
+// diagnoseRelays reports a mesh that works, but that one failure or one new public address would split.
+func diagnoseRelays(report *routing.Report, view node.View) (problems []client.Problem) {
+	if report.DependentCount > 0 {
+		problems = append(problems, client.Problem{
+			Code: "single_relay", Severity: client.SeverityWarning,
+			Cause: fmt.Sprintf("this device reaches %d members only through the relay %s, so it loses them if that stops",
+				report.DependentCount, labelDevices([]model.DeviceID{report.SoleRelay}, view)[0]),
+			Remedy: "run a second node beside that relay, on the same networks",
+		})
+	}
+	if report.LacksOpenDevice {
+		problems = append(problems, client.Problem{
+			Code: "no_reachable_device", Severity: client.SeverityWarning,
+			Cause:  "every member is behind a NAT, so a site that restarts or gets a new public address cannot contact the others",
+			Remedy: remedyOpenDevice,
+		})
+	}
+	return problems
+}
+
+// diagnoseNetwork reports the checks of the paths that have failed, and the --peer names that do not resolve.
 func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Problem) {
 	paths := &status.Paths
 	addProblem := func(code string, result reachability.Result, isError bool, cause, remedy string) {
@@ -32,7 +69,7 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 		}
 		problems = append(problems, problem)
 	}
-	cause, remedy := "do not answer this device, although the mesh counts them as present", remedyBlockedPath
+	cause, remedy := "do not answer this device directly or through a relay, although the mesh counts them as present", remedyBlockedPath
 	if paths.IsIsolated {
 		cause, remedy = cause+", so it saves and runs nothing", remedy+"; until then, `ceres submit --queue` keeps jobs on this device"
 	}
@@ -43,11 +80,12 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 	}
 	addProblem("large_packets_dropped", paths.FullSize, false, cause, "raise the MTU of the link or tunnel between them to 1280, or let it carry IP fragments")
 	remedy = "start the node with an --advertise address that all devices can reach, or without --advertise"
-	if observed := paths.ObservedAddress.String(); observed != status.Address {
+	if observed := paths.ObservedAddress; observed.IsValid() && observed.String() != status.Address {
 		remedy = fmt.Sprintf("they see this device as %s; forward the mesh port if that is a NAT, and %s", observed, remedy)
 	}
-	addProblem("address_unreachable", paths.ListedAddress, paths.IsAddressUnreachable(),
-		fmt.Sprintf("answer this device but cannot reach its advertised address %s, so they cannot contact it first", status.Address), remedy)
+	addProblem("address_unreachable", paths.ListedAddress, false,
+		fmt.Sprintf("answer this device but cannot reach its advertised address %s, so first contacts need a relay", status.Address), remedy)
+	problems = append(problems, diagnoseRelays(&status.Routing, view)...)
 	if len(status.LookupFailures) > 0 {
 		problems = append(problems, client.Problem{
 			Code: "peer_unresolved", Severity: client.SeverityWarning, Cause: strings.Join(status.LookupFailures, "; "),

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -13,6 +14,8 @@ type peersCommand struct{ clientFlags }
 
 func (*peersCommand) Help() string {
 	return `Shows the latest view that this device has installed. Without a majority, that view may be out of date.
+
+PATH is how this device sends to a member: direct, via the first relay, or none if nothing answers.
 
 Example:
 
@@ -28,7 +31,7 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		return console.PrintJSON(view)
 	}
 	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
-	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "NAME"}}
+	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "PATH", "NAME"}}
 	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
 		state := "member"
 		switch {
@@ -37,9 +40,13 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		case peer.Absent:
 			state = "absent"
 		}
+		path := string(peer.Path)
+		if peer.Path == client.PathRelayed {
+			path = fmt.Sprintf("via %.8s", peer.RelayID)
+		}
 		rows = append(rows, []string{
 			peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed),
-			cmp.Or(peer.Version, "unknown"), strconv.Itoa(int(peer.MaxFeatureLevel)), state, peer.Name,
+			cmp.Or(peer.Version, "unknown"), strconv.Itoa(int(peer.MaxFeatureLevel)), state, cmp.Or(path, "-"), peer.Name,
 		})
 	}
 	return console.printTable(rows)

@@ -45,7 +45,7 @@ func (d *driver) followAddressChange(now time.Duration) {
 			// Loopback means that no network is up, and the old address may return.
 			if chosen := netip.AddrPortFrom(ip, bound.Port()); chosen != current && !ip.IsLoopback() {
 				d.node.logger.Info("the network address changed", "previous", current, "address", chosen)
-				d.address.Store(new(chosen.String()))
+				d.setAddress(chosen.String())
 				d.core.SetAddress(chosen.String())
 			}
 		})
@@ -55,7 +55,7 @@ func (d *driver) followAddressChange(now time.Duration) {
 // listReachedAddresses returns, for some peers that were heard recently, the local address that each sent to.
 func (d *driver) listReachedAddresses() (addresses []netip.Addr) {
 	for _, path := range d.transport.ListPaths(evidencePeriod, maxPathCount) {
-		if !path.IsHeard {
+		if !path.IsHeard || path.IsRelayed {
 			continue
 		}
 		ip := path.LocalAddress
@@ -67,6 +67,11 @@ func (d *driver) listReachedAddresses() (addresses []netip.Addr) {
 		addresses = append(addresses, ip)
 	}
 	return addresses
+}
+
+func (d *driver) setAddress(address string) {
+	d.address.Store(&address)
+	d.transport.SetLocation(address, d.node.config.hashSite())
 }
 
 func (d *driver) getAddress() string { return *d.address.Load() }

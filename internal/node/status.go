@@ -13,6 +13,7 @@ import (
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/reachability"
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -91,6 +92,7 @@ type Status struct {
 	// Paths is what probes have found, and LookupFailures has the errors of the Config.Peers that do not resolve.
 	Paths          reachability.Report
 	LookupFailures []string
+	Routing        routing.Report
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion         error
 	IsExclusionRecent bool
@@ -125,7 +127,7 @@ func (n *Node) GetStatus() Status {
 	if err != nil {
 		status.Device, status.JoinError = d.device.ID, context.Cause(d.context).Error()
 	}
-	status.DeviceName = n.config.Name
+	status.DeviceName, status.Routing = n.config.Name, d.transport.GetRoutingReport()
 	traffic, freeSize := d.transport.GetCounters(), d.disk.getFreeSize()
 	status.Counters = Counters{
 		Submissions:         n.counters.submissions.Load(),

@@ -3,8 +3,8 @@ package blob
 import "math/bits"
 
 const (
-	// chunkSize is the number of stream bytes in one datagram.
-	chunkSize = 1152
+	// chunkSize is the number of stream bytes in one datagram, which a relay can carry too.
+	chunkSize = 1136
 	// chunkSetWordCount is the number of 64-bit words that the chunks of the largest blob need.
 	chunkSetWordCount = (MaxSize/chunkSize + 64) / 64
 )

@@ -145,7 +145,7 @@
 //     words of received chunks (8 each)
 //   - 1 status: state (1; the top bit means stalled), upload count (1), receive rate class (1),
 //     upstream device ID prefixes (4 each)
-//   - 2 chunk, 3 chunk to acknowledge at once: stream (8), send time in µs (4), index (2), data (1,152,
+//   - 2 chunk, 3 chunk to acknowledge at once: stream (8), send time in µs (4), index (2), data (1,136,
 //     or the remainder)
 //   - 4 cancel
 //

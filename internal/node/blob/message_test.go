@@ -48,8 +48,8 @@ func requireRoundTrip(t *testing.T, message encodable) {
 	if !reflect.DeepEqual(recorder.message, message) {
 		t.Fatalf("decoded %+v; expected %+v", recorder.message, message)
 	}
-	if len(encoded) > transport.MaxDatagramPayload {
-		t.Fatalf("%T has %d bytes; a datagram holds %d", message, len(encoded), transport.MaxDatagramPayload)
+	if len(encoded) > transport.MaxRelayedPayload {
+		t.Fatalf("%T has %d bytes; a datagram holds %d", message, len(encoded), transport.MaxRelayedPayload)
 	}
 }
 

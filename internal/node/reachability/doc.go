@@ -1,5 +1,5 @@
-// Package reachability checks this device's direct paths to its peers. Rounds travel through
-// relays in small datagrams, so being a member proves little about the paths that jobs need.
+// Package reachability checks the paths that package routing selects to this device's peers. Rounds travel
+// along a tree in small datagrams, so being a member proves little about the paths that jobs need.
 //
 // A healthy device sends one probe in each interval. Only if that fails, or its
 // traffic looks wrong, does it survey a sample of its peers.
@@ -19,8 +19,8 @@
 //   - large_packets_dropped: a full-size probe passes only in pieces. A full queue drops both forms,
 //     which neither starts nor ends this finding. Unless one peer explains it, the device and its peers
 //     split datagrams to each other into pieces of 512 bytes, which fit an MTU of 576.
-//   - address_unreachable: echoes to the advertised address are lost. It is an error if most peers
-//     agree.
+//   - address_unreachable: echoes to the advertised address are lost. If most peers agree, the device
+//     asks for relays. One that has relays and no --advertise omits this check.
 //   - peer_unresolved: the lookup of a --peer fails. The device retries it, and uses its other
 //     contacts.
 //

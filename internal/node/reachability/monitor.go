@@ -39,7 +39,16 @@ type Input struct {
 	QuorumUntil time.Duration
 	// IsSuspicious means that the device's own traffic suggests a fault.
 	IsSuspicious bool
-	Echoes       []transport.Echo
+	// IgnoresListedAddress means that first contacts use relays, and no operator expects otherwise.
+	IgnoresListedAddress bool
+	Echoes               []transport.Echo
+}
+
+func (i *Input) getRoutineProbe() transport.Probe {
+	if i.IgnoresListedAddress {
+		return routineProbe &^ transport.ProbeListedAddress
+	}
+	return routineProbe
 }
 
 // Request is a probe to send.
@@ -109,7 +118,7 @@ func (m *Monitor) becomeIdle(now time.Duration) {
 func (m *Monitor) continueRoutineCheck(input Input) []Request {
 	switch {
 	case slices.ContainsFunc(input.Echoes, func(echo transport.Echo) bool {
-		return echo.Device == m.routinePeer.Device && echo.Probe == routineProbe
+		return echo.Device == m.routinePeer.Device && echo.Probe == input.getRoutineProbe()
 	}):
 		m.becomeIdle(input.Now)
 		return nil
@@ -118,7 +127,7 @@ func (m *Monitor) continueRoutineCheck(input Input) []Request {
 		return m.continueSurvey(input)
 	}
 	m.attemptCount++
-	return []Request{{m.routinePeer, routineProbe}}
+	return []Request{{m.routinePeer, input.getRoutineProbe()}}
 }
 
 // continueSurvey keeps the survey of an isolated device running, so that the first echoes end the isolation.
@@ -134,7 +143,7 @@ func (m *Monitor) continueSurvey(input Input) []Request {
 	default:
 		m.survey.widenIfAmbiguous(input, &report)
 	}
-	requests := m.survey.listRequests()
+	requests := m.survey.listRequests(input.IgnoresListedAddress)
 	if len(requests) == 0 {
 		previous := m.report
 		m.report = m.survey.makeReport(input.PeerCount)

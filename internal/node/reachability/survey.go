@@ -114,7 +114,7 @@ func (s *survey) recordTick(input Input, hasNewQuorum bool) {
 }
 
 // listRequests returns the probes of the open checks. There are none once the survey has ended.
-func (s *survey) listRequests() (requests []Request) {
+func (s *survey) listRequests(ignoresListedAddress bool) (requests []Request) {
 	if s.tickCount >= maxTickCount {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (s *survey) listRequests() (requests []Request) {
 		if t.isDetailed && t.checks[transport.ProbeFullSize].isOpen() && t.controlMissCount < maxControlMissCount {
 			requests = append(requests, t.makeRequest(transport.ProbeFullSize), Request{t.peer, controlProbe})
 		}
-		if t.isDetailed && t.checks[transport.ProbeListedAddress].isOpen() {
+		if t.isDetailed && t.checks[transport.ProbeListedAddress].isOpen() && !ignoresListedAddress {
 			requests, needsPlainProbe = append(requests, t.makeRequest(transport.ProbeListedAddress)), true
 		}
 		// It goes last, so a full queue drops it no less often than the probe of the listed address.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -28,13 +29,16 @@ const (
 	LongOverhead = dataHeaderSize + frameHeaderSize + tagSize
 	// ShortOverhead is what it adds to other messages, with an epoch of two bytes and a sequence number of three.
 	ShortOverhead = sessionIDSize + 2 + 3 + 1 + tagSize
+	// MaxRelayedPayload is the largest message that a relayed path, too, carries in one datagram.
+	MaxRelayedPayload = MaxDatagramSize - 2*maxShortOverhead - routing.HeaderSize
 	// MaxMessageSize is the largest message.
 	MaxMessageSize = 1 << 20
 )
 
 // Message is one received message.
 type Message struct {
-	// From is the authenticated sender, with its source address. It is immutable and may be retained.
+	// From is the authenticated sender, with its source address or, if relayed, its listed one.
+	// It is immutable and may be retained.
 	From *model.Peer
 	// Payload is valid only until the handler returns.
 	Payload []byte

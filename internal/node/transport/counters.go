@@ -13,7 +13,7 @@ type Counters struct {
 	FragmentsRetransmitted uint64
 	// FragmentsRecovered counts the fragments rebuilt from parity.
 	FragmentsRecovered uint64
-	// FullSizeDatagramsReceived counts those of MaxDatagramSize.
+	// FullSizeDatagramsReceived counts those that are as large as one with a whole fragment.
 	FullSizeDatagramsReceived uint64
 	// ReassemblyTimeouts counts the messages of which only a part arrived.
 	ReassemblyTimeouts uint64
@@ -34,6 +34,8 @@ const (
 	contentStatus
 	contentHandshake // or a rejection
 	contentProbe     // or an echo
+	contentRouting
+	contentForwarded // for other devices
 	contentCount
 )
 
@@ -45,6 +47,8 @@ var contentNames = [contentCount]string{
 	contentStatus:     "status",
 	contentHandshake:  "handshake",
 	contentProbe:      "probe",
+	contentRouting:    "routing",
+	contentForwarded:  "forwarded",
 }
 
 type contentCounters [contentCount]atomic.Uint64
@@ -80,6 +84,8 @@ const (
 	dropEmulatedLoss
 	dropUnansweredLimit
 	dropSocketError
+	dropNoRoute
+	dropRelayShare
 	dropCauseCount
 )
 
@@ -102,6 +108,8 @@ var dropCauseNames = [dropCauseCount]string{
 	dropEmulatedLoss:      "emulated_loss",
 	dropUnansweredLimit:   "unanswered_limit",
 	dropSocketError:       "socket_error",
+	dropNoRoute:           "no_route",
+	dropRelayShare:        "relay_share",
 }
 
 type counters struct {

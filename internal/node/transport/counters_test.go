@@ -16,7 +16,9 @@ func TestSentDatagramsAreCountedByContent(t *testing.T) {
 	a.SendProbe(b.peer, ProbeFullSize)
 	a.Flush()
 	counters := a.GetCounters()
-	expected := map[string]uint64{"messages": 1, "second_copy": 1, "fragment": 3, "parity": 1, "status": 0, "handshake": 0, "probe": 1}
+	expected := map[string]uint64{
+		"messages": 1, "second_copy": 1, "fragment": 3, "parity": 1, "status": 0, "handshake": 0, "probe": 1, "routing": 0, "forwarded": 0,
+	}
 	if !maps.Equal(counters.DatagramsSentByContent, expected) || counters.DatagramsSent != 7 || counters.BytesSentByContent["probe"] != MaxDatagramSize {
 		t.Errorf("counters are %+v; expected the datagrams %v, and a probe of %d bytes", counters, expected, MaxDatagramSize)
 	}

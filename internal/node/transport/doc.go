@@ -48,6 +48,14 @@
 //   - The device has several addresses. On Linux, datagrams leave from the one that the peer last sent
 //     to.
 //
+// # Relays
+//
+// Package routing chooses between the direct path and a relay for each message. A relayed datagram is an
+// ordinary one of the session between its ends, inside a frame of the session of each hop. So a relay
+// can neither read nor forge it, and forwards only for devices that it admits. It keeps no queue of its
+// own; relay_share.go divides a backlogged uplink. A hop adds about 43 bytes. Fragments, and messages of up
+// to 1,157 bytes, still fit one datagram, and anything larger travels in pieces.
+//
 // # Refusals
 //
 // The transport verifies a certificate, and then asks Config.Gatekeeper, to which it passes the opaque
@@ -95,8 +103,7 @@
 // handshake. A sequence number that it has already accepted is dropped before decryption.
 //
 // Every other datagram starts with its kind (1) and the version (1). The long header serves first
-// contacts, probes, senders that ask for pieces, and full datagrams, whose size is evidence for the
-// path checks.
+// contacts, probes, and senders that ask for pieces.
 //
 //   - 0xC1 data: mesh ID prefix (4), device ID (16), incarnation (8), view epoch (4), sequence (8),
 //     encrypted frames, tag (16).
@@ -112,11 +119,13 @@
 // (3 bits), the size of its body (2, omitted with the flag) and the body:
 //
 //   - 0 message: the payload.
-//   - 1 fragment: message ID (8), message size (4), index (2), up to 1,157 bytes; the index after the
+//   - 1 fragment: message ID (8), message size (4), index (2), up to 1,143 bytes; the index after the
 //     last is the parity.
 //   - 2 status: message ID (8), first missing index (2), bitmap of requested fragments (8).
 //   - 3 probe: options (1): 1 full size, 2 echo to the listed address, 4 in pieces; padding.
 //   - 4 echo: the options (1), size (1) and value of the probe's source address; padding.
+//   - 5 routing: a message of package routing. It has a datagram of its own.
+//   - 6 relay: source (8), destination (8), remaining hops (1), a datagram. The channel gives its priority.
 //
 // # Bounds
 //
@@ -135,5 +144,5 @@
 //
 // GetCounters reports datagrams, bytes, handshakes, retransmissions and drops by cause. In /metrics,
 // ceres_datagrams_sent_by_content_total and ceres_bytes_sent_by_content_total divide the traffic into
-// messages, second_copy, fragment, parity, status, handshake and probe.
+// messages, second_copy, fragment, parity, status, handshake, probe, routing and forwarded.
 package transport

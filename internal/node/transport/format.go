@@ -151,6 +151,8 @@ const (
 	frameStatus
 	frameProbe
 	frameEcho
+	frameRouting
+	frameRelay
 
 	// frameIsLast means that the size is omitted, and the body takes the rest of the datagram.
 	frameIsLast = 0x08
@@ -158,7 +160,9 @@ const (
 	frameHeaderSize    = 3
 	fragmentHeaderSize = 8 + 4 + 2
 	statusSize         = 8 + 2 + 8
-	fragmentSize       = MaxDatagramPayload - fragmentHeaderSize
+	fragmentSize       = MaxRelayedPayload - fragmentHeaderSize
+	// minFullSize is the least size of a datagram with a whole fragment.
+	minFullSize = MaxRelayedPayload + sessionIDSize + 1 + 1 + 1 + tagSize
 )
 
 type frame struct {

@@ -56,7 +56,7 @@ func FuzzFrames(f *testing.F) {
 		s := e.openMemberSession(processID{peer.peer.Device, peer.peer.Incarnation}, e.clock.now())
 		s.window.accept(100)
 		e.sendLargeMessage(s, Control, make([]byte, 70*fragmentSize), e.clock.now())
-		e.handleFrames(s, frames, e.clock.now())
+		e.handleFrames(s, frames, route{}, e.clock.now())
 		for channel := range channelCount {
 			for _, message := range e.inbox[channel] {
 				if len(message.Payload) > len(frames) {

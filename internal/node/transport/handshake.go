@@ -108,7 +108,7 @@ func (t *Transport) sendCertificate(path route, issued challenge, prover *sessio
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
 		p.size += tagSize
 	}
-	t.sealed[classControl].push(p)
+	t.queuePacket(p)
 }
 
 func (t *Transport) handleHandshake(d datagram, now time.Duration) {
@@ -228,6 +228,9 @@ func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now 
 	t.counters.handshakes.Add(1)
 	s.provenSequence = min(s.provenSequence, message.sequence)
 	t.recordReceipt(s, message.sequence, d.route, now)
+	if !d.route.isRelayed() {
+		t.router.RecordData(s.directPeer, now)
+	}
 	return true
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"cepheid.example/ceres/internal/node/routing"
 )
 
 // class is a packet's priority. The two bulk classes share the lowest one.
@@ -22,6 +24,7 @@ const (
 var (
 	messageClasses  = [channelCount]class{Control: classControl, Repair: classRepair, Blob: classBlob}
 	fragmentClasses = [channelCount]class{Control: classControlFragment, Repair: classRepair, Blob: classBlob}
+	classChannels   = [classCount]Channel{classRepair: Repair, classBlob: Blob}
 )
 
 func (c class) isBulk() bool { return c >= classRepair }
@@ -43,10 +46,12 @@ type packet struct {
 	due     time.Duration // when the link emulator sends it
 	class   class
 	content content
+	flow    flow
 	// isRedundant makes sealPacket queue a second copy.
 	isRedundant bool
 	size        int
-	data        [MaxDatagramSize]byte
+	// data has room for a long header in front of the frames of a full datagram with a short one.
+	data [MaxDatagramSize + dataHeaderSize + routing.HeaderSize]byte
 }
 
 var packetPool = sync.Pool{New: func() any { return new(packet) }}
@@ -54,7 +59,7 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
 	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
-	p.content, p.isRedundant = contentMessages, false
+	p.content, p.flow, p.isRedundant = contentMessages, 0, false
 	return p
 }
 
@@ -71,6 +76,9 @@ func (p *packet) release() {
 }
 
 func (p *packet) canFitFrame(bodySize int) bool {
+	if p.destination.Port() == relayedPort {
+		return p.size-dataHeaderSize+frameHeaderSize+bodySize <= MaxRelayedPayload
+	}
 	return p.size+frameHeaderSize+bodySize+tagSize <= MaxDatagramSize
 }
 

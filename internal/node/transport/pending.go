@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -81,7 +82,10 @@ func (t *Transport) attemptHandshake(handshake *pendingHandshake, now time.Durat
 
 // sendHellos challenges every known address of a peer except excluded.
 func (t *Transport) sendHellos(to *model.Peer, handshakeID uint64, excluded netip.AddrPort, now time.Duration) {
-	addresses := [...]netip.AddrPort{excluded, t.resolver.resolve(to.Address, now), {}, {}}
+	addresses := [...]netip.AddrPort{excluded, t.resolver.resolve(to.Address, now), {}, {}, {}}
+	if to.Device != (model.DeviceID{}) && t.router.IsRelayed(to.Device, now) {
+		addresses[4] = makeRelayedRoute(routing.GetNodeID(to.Device)).remote
+	}
 	if member := t.view.findMember(to.Device); member != nil {
 		addresses[2] = t.resolver.resolve(member.Address, now)
 	}

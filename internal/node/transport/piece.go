@@ -32,8 +32,8 @@ func (t *Transport) SetSplitting(isSplitting bool) {
 	t.isSplitting = isSplitting
 }
 
-// splitPacket queues the pieces of a sealed packet, and releases it.
-func (t *Transport) splitPacket(p *packet) {
+// splitPacket passes the pieces of a sealed packet to queue, and releases it.
+func splitPacket(p *packet, queue func(piece *packet)) {
 	for index := range countPieces(p.size) {
 		piece := newPacket(route{p.destination, p.source}, p.class, pieceHeaderSize)
 		piece.data[0], piece.data[1] = kindPiece, WireVersion
@@ -41,11 +41,11 @@ func (t *Transport) splitPacket(p *packet) {
 		binary.BigEndian.PutUint16(piece.data[10:], uint16(p.size))
 		piece.data[12] = byte(index)
 		piece.size += copy(piece.data[pieceHeaderSize:], slicePiece(p.data[:p.size], index))
-		piece.content, piece.backlog = p.content, p.backlog
+		piece.content, piece.flow, piece.backlog = p.content, p.flow, p.backlog
 		if piece.backlog != nil {
 			piece.backlog.Add(1)
 		}
-		t.sealed[p.class].push(piece)
+		queue(piece)
 	}
 	p.release()
 }

@@ -32,7 +32,7 @@ const (
 type Echo struct {
 	Device model.DeviceID
 	Probe  Probe
-	// ObservedAddress is the probe's source address as the peer saw it.
+	// ObservedAddress is the probe's source address as the peer saw it. It is invalid without a direct path.
 	ObservedAddress netip.AddrPort
 }
 
@@ -54,15 +54,19 @@ func (t *Transport) sendProbeFrame(s *session, path route, kind frameKind, body 
 	if Probe(body[0])&ProbeFullSize != 0 {
 		size = MaxDatagramPayload
 	}
+	isRelayed := path.isRelayed()
+	if isRelayed {
+		size = min(size, MaxRelayedPayload)
+	}
 	p := newPacket(path, classControl, dataHeaderSize)
 	p.content = contentProbe
 	padded := p.appendFrame(kind, Control, size)
 	clear(padded[copy(padded, body):])
-	t.encryptPacket(s, p, false)
+	t.encryptPacket(s, p, isRelayed && s.hasReceivedData())
 	if Probe(body[0])&ProbeInPieces != 0 && p.size > MaxPieceSize {
-		t.splitPacket(p)
+		splitPacket(p, t.queuePacket)
 	} else {
-		t.sealed[classControl].push(p)
+		t.queuePacket(p)
 	}
 }
 
@@ -78,7 +82,11 @@ func (t *Transport) handleProbe(s *session, f frame, now time.Duration) bool {
 			path = route{remote: listed}
 		}
 	}
-	observed, _ := netip.AddrPortFrom(s.address.Addr().WithZone(""), s.address.Port()).MarshalBinary() // never fails
+	var source netip.AddrPort
+	if s.directPeer != nil {
+		source = netip.AddrPortFrom(s.address.Addr().WithZone(""), s.address.Port())
+	}
+	observed, _ := source.MarshalBinary() // never fails
 	if path.remote.IsValid() {
 		t.sendProbeFrame(s, path, frameEcho, append([]byte{f.body[0], byte(len(observed))}, observed...))
 	}
@@ -115,6 +123,8 @@ type Path struct {
 	Peer *model.Peer
 	// LocalAddress is that datagram's destination. It is valid only for a wildcard socket on Linux.
 	LocalAddress netip.Addr
+	// IsRelayed means that this datagram, or the last one sent, did not travel directly.
+	IsRelayed bool
 	// IsHeard means that a datagram arrived at most one period before the last use.
 	IsHeard bool
 	// UnansweredTime has passed since the first send after that datagram. It restarts every few seconds.
@@ -132,7 +142,8 @@ func (t *Transport) ListPaths(period time.Duration, limit int) (paths []Path) {
 		}
 		if now-s.lastUsedAt <= period && s.supersededAt == 0 {
 			paths = append(paths, Path{
-				Peer: s.peer, LocalAddress: s.localAddress, IsHeard: s.peer != nil && s.lastUsedAt-s.lastReceivedAt <= period,
+				Peer: s.peer, LocalAddress: s.localAddress, IsRelayed: s.isRelayed || s.peer != s.directPeer,
+				IsHeard:        s.peer != nil && s.lastUsedAt-s.lastReceivedAt <= period,
 				UnansweredTime: now - cmp.Or(s.unansweredSince, now),
 			})
 		}

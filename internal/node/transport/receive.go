@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxPacketLifetime is how long a datagram can plausibly be in flight. A later
 // one from a superseded incarnation shows that its process still runs.
@@ -24,8 +27,12 @@ func (t *Transport) handleDatagrams(datagrams []datagram) {
 	unflushedCount := len(t.unflushed)
 	for _, d := range datagrams {
 		byteCount += len(d.data)
-		fullSizeCount += len(d.data) / MaxDatagramSize
+		fullSizeCount += len(d.data) / minFullSize
 		t.link.budget.recordReceipt(d.route.remote.Addr())
+		if d.route.isRelayed() {
+			t.counters.countDrop(dropMalformed) // No network delivers that source address.
+			continue
+		}
 		t.handleDatagram(d, now)
 	}
 	t.counters.datagramsReceived.Add(uint64(len(datagrams)))
@@ -149,14 +156,18 @@ func (t *Transport) openData(s *session, header *dataHeader, d datagram, now tim
 	if s.supersededAt != 0 && now-s.supersededAt > maxPacketLifetime {
 		s.supersededAt = 0
 	}
-	if !t.handleFrames(s, frames, now) {
+	// A routing message has a datagram of its own, and is no evidence that the peer relies on this path.
+	if !s.isRelayed && len(frames) > 0 && frameKind(frames[0]>>4) != frameRouting {
+		t.router.RecordData(s.directPeer, now)
+	}
+	if !t.handleFrames(s, frames, d.route, now) {
 		t.counters.countDrop(dropMalformed)
 	}
 	return true
 }
 
 // handleFrames stops and returns false at the first malformed frame. It skips the kinds and channels of later releases.
-func (t *Transport) handleFrames(s *session, frames []byte, now time.Duration) bool {
+func (t *Transport) handleFrames(s *session, frames []byte, path route, now time.Duration) bool {
 	for len(frames) > 0 {
 		f, rest, isValid := decodeFrame(frames)
 		if !isValid {
@@ -177,6 +188,10 @@ func (t *Transport) handleFrames(s *session, frames []byte, now time.Duration) b
 			isValid = t.handleProbe(s, f, now)
 		case frameEcho:
 			isValid = t.handleEcho(s, f)
+		case frameRouting:
+			isValid = !path.isRelayed() && t.router.HandleMessage(s.directPeer, cmp.Or(path.local, t.boundAddress), f.body, now)
+		case frameRelay:
+			isValid = !path.isRelayed() && t.handleRelayFrame(s, f, now)
 		}
 		if !isValid {
 			return false

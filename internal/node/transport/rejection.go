@@ -115,7 +115,7 @@ func (t *Transport) sendRejection(path route, answered challenge, reason error) 
 	p.data[0], p.data[1] = kindRejection, WireVersion
 	copy(p.data[prefixSize:], answered[:])
 	p.data[rejectionSize-1] = encodeRejectionReason(reason)
-	t.sealed[classControl].push(p)
+	t.queuePacket(p)
 }
 
 // handleRejection changes no state, because a rejection is not authenticated.

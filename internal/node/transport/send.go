@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -70,27 +71,40 @@ func (t *Transport) Flush() {
 	}
 }
 
-// selectSession returns nil if the message must wait for a handshake or a name lookup.
-func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
+// findSession returns the session with the process of to, or nil if that needs a handshake.
+func (t *Transport) findSession(to *model.Peer, now time.Duration) *session {
 	process := processID{to.Device, to.Incarnation}
 	s := t.sessions[process]
 	if s == nil && t.view.hasSelf {
 		s = t.openMemberSession(process, now)
 	}
+	return s
+}
+
+// selectSession also selects the path. It returns nil if the message must wait for a handshake or a name lookup.
+func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
+	if to.Device == (model.DeviceID{}) {
+		return nil
+	}
+	choice, s := t.router.SelectPath(to.Device, now), t.findSession(to, now)
 	if s == nil {
 		return nil
 	}
-	if s.peer == nil {
-		s.address = t.resolver.resolve(to.Address, now)
-	}
 	active := s.getActiveSession()
-	if !active.address.IsValid() {
+	if s.directPeer == nil {
+		s.address = t.resolver.resolve(cmp.Or(choice.Address, to.Address), now)
+	}
+	if active.directPeer == nil {
+		active.address = s.address
+	}
+	if !choice.IsRelayed && !active.address.IsValid() {
 		return nil
 	}
+	s.isRelayed, active.isRelayed = false, choice.IsRelayed
 	s.lastUsedAt, active.lastUsedAt = now, now
 	if active.unansweredSince == 0 {
 		active.unansweredSince = now
-	} else if now-active.unansweredSince > probeInterval {
+	} else if now-active.unansweredSince > probeInterval && !choice.IsRelayed {
 		active.unansweredSince, active.localAddress = now, netip.Addr{}
 		t.sendHellos(to, 0, active.address, now)
 	}
@@ -109,7 +123,7 @@ func (t *Transport) queueForDevice(s *session, channel Channel, payload []byte, 
 	active := s.getActiveSession()
 	t.queueMessage(active, channel, payload, now)
 	// At another address, the superseded process may be the running original of a clone.
-	if active != s && s.address.IsValid() && s.address != active.address {
+	if active != s && !active.isRelayed && s.address.IsValid() && s.address != active.address {
 		t.queueMessage(s, channel, payload, now)
 	}
 }
@@ -158,8 +172,7 @@ func (t *Transport) sealOpenPackets() {
 }
 
 func (t *Transport) sealPacket(s *session, p *packet) {
-	// A full datagram stays full, because its arrival shows the peer that the path carries MaxDatagramSize.
-	t.encryptPacket(s, p, s.hasReceivedData() && !t.isSplitting && p.size+tagSize < MaxDatagramSize)
+	t.encryptPacket(s, p, s.hasReceivedData() && !t.isSplitting)
 	if p.isRedundant {
 		duplicate := newPacket(route{p.destination, p.source}, p.class, p.size)
 		duplicate.content = contentSecondCopy
@@ -170,10 +183,11 @@ func (t *Transport) sealPacket(s *session, p *packet) {
 }
 
 func (t *Transport) queueSealedPacket(s *session, p *packet) {
-	if p.size > MaxPieceSize && (t.isSplitting || s.isSplitting) {
-		t.splitPacket(p)
+	// Each hop of a relayed path splits for itself.
+	if p.size > MaxPieceSize && (t.isSplitting || s.isSplitting) && !(route{remote: p.destination}).isRelayed() {
+		splitPacket(p, t.queuePacket)
 	} else {
-		t.sealed[p.class].push(p)
+		t.queuePacket(p)
 	}
 }
 
@@ -198,6 +212,7 @@ func (t *Transport) encryptPacket(s *session, p *packet, usesShortHeader bool) {
 
 // unlockAndTransmit hands the sealed packets to the link in order of priority, outside the mutex.
 func (t *Transport) unlockAndTransmit() {
+	t.advanceRouter()
 	var packets packetList
 	for class := range t.sealed {
 		packets.pushAll(t.sealed[class])

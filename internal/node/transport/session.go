@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -52,13 +53,20 @@ type session struct {
 	open         [classCount]*packet // partly filled, not yet sealed
 	isUnflushed  bool
 
-	// address is the source of the newest authenticated datagram. Until there is
-	// one, peer is nil and address is the one that the caller of Send named.
-	address netip.AddrPort
-	peer    *model.Peer
+	// address is the source of the newest authenticated direct datagram, which had directSequence. Until there is
+	// one, directPeer is nil and address is the one that the caller of Send named.
+	address        netip.AddrPort
+	directPeer     *model.Peer
+	directSequence uint64
 	// localAddress is the destination of that datagram. A stateful firewall accepts replies from no other address.
 	localAddress netip.Addr
 	isSplitting  bool // as that datagram asked
+
+	// peer is the sender of the latest datagram: directPeer, or relayedPeer as of relayedPeerEpoch.
+	peer, relayedPeer *model.Peer
+	relayedPeerEpoch  uint32
+	// isRelayed is the router's choice for the latest message or, if that is later, how the latest datagram came.
+	isRelayed bool
 
 	lastUsedAt      time.Duration
 	lastReceivedAt  time.Duration
@@ -92,21 +100,33 @@ func (s *session) isDropped() bool { return s.aead == nil }
 
 func (s *session) hasReceivedData() bool { return s.nextEpoch > 0 }
 
-func (s *session) getRoute() route { return route{s.address, s.localAddress} }
+func (s *session) getDirectRoute() route { return route{s.address, s.localAddress} }
 
-// recordReceipt follows the addresses of the newest authenticated datagram.
+func (s *session) getRoute() route {
+	if s.isRelayed {
+		return makeRelayedRoute(routing.GetNodeID(s.device.id))
+	}
+	return s.getDirectRoute()
+}
+
+// recordReceipt follows the addresses of the newest authenticated direct datagram.
 func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now time.Duration) {
 	s.lastUsedAt, s.lastReceivedAt, s.unansweredSince = now, now, 0
 	delete(t.exclusions, path.remote)
-	if s.peer != nil && sequence != s.window.highest {
+	s.isRelayed = path.isRelayed()
+	if s.isRelayed {
+		s.peer = t.getRelayedPeer(s)
 		return
 	}
-	s.localAddress = path.local
-	if s.peer == nil || path.remote != s.address {
-		s.address = path.remote
-		s.peer = &model.Peer{Device: s.device.id, Key: s.device.key, Incarnation: s.incarnation, Address: path.remote.String()}
-		t.resolver.recordZone(path.remote.Addr())
+	if s.directPeer == nil || sequence > s.directSequence {
+		s.directSequence, s.localAddress = sequence, path.local
+		if s.directPeer == nil || path.remote != s.address {
+			s.address = path.remote
+			s.directPeer = &model.Peer{Device: s.device.id, Key: s.device.key, Incarnation: s.incarnation, Address: path.remote.String()}
+			t.resolver.recordZone(path.remote.Addr())
+		}
 	}
+	s.peer = s.directPeer
 }
 
 func (t *Transport) allocateSequence(s *session) uint64 {

@@ -15,6 +15,8 @@ const (
 	sessionIDSize = 4
 	// kindBit is set in the first byte of every datagram that has no short header.
 	kindBit = 0x80
+	// maxShortOverhead holds for two million views and 34 billion datagrams. Beyond, some relayed ones travel in pieces.
+	maxShortOverhead = sessionIDSize + 3 + 5 + 1 + tagSize
 )
 
 // shortHeader replaces dataHeader once the peer is known to have the session.
@@ -27,6 +29,12 @@ type shortHeader struct {
 func (h shortHeader) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(h.session))
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(h.epoch)), h.sequence)
+}
+
+// getOverhead returns what a datagram with this header adds to the body of its only frame.
+func (h shortHeader) getOverhead() int {
+	var buffer [dataHeaderSize]byte
+	return len(h.append(buffer[:0])) + 1 + tagSize
 }
 
 func hasShortHeader(data []byte) bool { return data[0]&kindBit == 0 }

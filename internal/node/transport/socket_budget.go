@@ -74,6 +74,15 @@ func (b *sendBudget) chargeDatagram(host netip.Addr, payloadSize int) bool {
 	return true
 }
 
+// isHalfFull measures again only if the last measurement says so.
+func (b *sendBudget) isHalfFull() bool {
+	if 2*b.measuredSize > b.capacity {
+		b.measuredSize, b.capacity = b.measure()
+		b.addedSize = 0
+	}
+	return 2*b.measuredSize > b.capacity
+}
+
 // hasSpace assumes that nothing has left the buffer since the measurement.
 func (b *sendBudget) hasSpace(hostSize, size int) bool {
 	usedSize := b.measuredSize + b.addedSize

@@ -46,7 +46,7 @@ func (t *Transport) handleVersionRejection(d datagram) {
 		header := dataHeader{mesh: meshTag(t.meshID[:]), sender: processID{t.device.ID, t.incarnation}}
 		header.encode(p.data[:])
 		p.content, p.data[1] = contentHandshake, version
-		t.sealed[classControl].push(p)
+		t.queuePacket(p)
 	}
 	t.reportRejection(d.route.remote,
 		fmt.Errorf("%w: it has %d and this device %d, so upgrade %s", ErrWireVersion, version, WireVersion, outdated))

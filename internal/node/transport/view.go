@@ -26,8 +26,10 @@ func (v *view) findMember(device model.DeviceID) *model.Member {
 // They need no handshake with each other. The epoch serves replay protection.
 func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockAndTransmit()
 	t.view = view{epoch: uint32(min(epoch, math.MaxUint32)), members: members}
 	t.view.hasSelf = t.view.isMember(processID{t.device.ID, t.incarnation})
-	t.dropIdleSessions(t.clock.now())
+	now := t.clock.now()
+	t.dropIdleSessions(now)
+	t.router.SetMembers(members, now)
 }

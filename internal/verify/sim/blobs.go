@@ -269,7 +269,8 @@ func (s *simulation) reduceMTU(d *device, duration time.Duration) {
 
 // exceedsMTU reports whether envelope is lost between p and receiver for its size.
 func (p *process) exceedsMTU(receiver *slot, envelope wire.Envelope) bool {
-	return p.now < max(p.device.slot.smallMTUUntil, receiver.smallMTUUntil) && len(wire.AppendEnvelope(nil, p.peer, envelope)) > maxSmallMessageSize
+	_, isRouting := envelope.Message.(*routingMessage)
+	return !isRouting && p.now < max(p.device.slot.smallMTUUntil, receiver.smallMTUUntil) && len(wire.AppendEnvelope(nil, p.peer, envelope)) > maxSmallMessageSize
 }
 
 func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
@@ -277,6 +278,11 @@ func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
 	if s.now < s.blobOutageUntil && !s.hasFaultsStopped && ref.Size == s.executor.blobSize || s.now < max(local.smallMTUUntil, source.slot.smallMTUUntil) {
 		return false
 	}
-	return source.process != nil && !source.process.isPaused() && source.process.HasBlobFile(ref) &&
-		s.isConnected(source.slot, local) && s.isConnected(local, source.slot)
+	if source.process == nil || source.process.isPaused() || !source.process.HasBlobFile(ref) {
+		return false
+	}
+	if p.paths != nil && source.process != p {
+		return p.paths.passesDatagram(source.process) && source.process.paths.passesDatagram(p)
+	}
+	return s.isConnected(source.slot, local) && s.isConnected(local, source.slot)
 }

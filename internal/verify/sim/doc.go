@@ -19,6 +19,10 @@
 //     faults: Random and bursty loss, a congestion limit, duplication, long delays, one-way and
 //     overlapping partitions, dropping or holding back chosen message types, a path that drops large
 //     datagrams, new addresses.
+//   - Topology: In some runs, each process selects its paths with the production routing.Router. Sites are
+//     routed, firewalled, behind a NAT with preserved or random ports, chained by devices with two
+//     interfaces, or isolate their clients. Blobs need a working path, but take no time on its relays. Its
+//     faults: A relay crashes, restarts or pauses; a router gets a new address and drops its mappings.
 //   - Disk: Ordered key-value store with group commit. Its faults: Slow, full, a crash loses a suffix
 //     of the unsynced steps, restored files, an old image, empty, cloned, a failed checksum, a damaged
 //     log tail.
@@ -46,6 +50,9 @@
 //     seal, a decision or a transfer page.
 //   - Scripts (scripts.go, 30% of seeds) chain several such steps, for example: decide a view with a
 //     bare majority, roll back one voter's disk, and move it to the minority side.
+//
+// A quarter of the runs without a script have a topology. A restricted one replaces the episode below,
+// and stays for the verification if all its relays still exist.
 //
 // A run restores either any number of directories that the driver detects as copies, or undetected
 // images of one device. One kind of fault destroys every copy of an output; the run then ends by
@@ -138,6 +145,8 @@
 //     type.
 //   - single-contact: The same sites start one after another, all with the founder as their only
 //     contact.
+//   - camps, routed-camps, chain: The headline load on such topologies; then the busiest relay dies, and a
+//     site gets a new public address. Prints the bytes through third sites, and fails on a healthy eviction.
 //   - site-cut: One site is cut off, then three; prints blocked shards and latency.
 //   - history-repair: Prints the repair traffic of a full history.
 //   - churn: Field churn with only new devices; fails if a shard stays blocked; rereads the oldest

@@ -27,6 +27,7 @@ type event struct {
 	size     int // bytes on the link
 	// isDelivered is shared by the copies of a redundant message, and stands for the transport's replay window.
 	isDelivered *bool
+	hop         *hop // nil unless the message is relayed
 }
 
 type queueEntry struct {

@@ -40,6 +40,8 @@ func runSwarm(s *simulation) {
 	}
 	if selected != nil {
 		deviceCount = selected.configure(w)
+	} else {
+		w.drawTopology()
 	}
 	deviceCount = cmp.Or(s.options.DeviceCount, deviceCount)
 	w.maxSlotCount = deviceCount + drawChoice(s.random, 2, 6, 12)
@@ -64,10 +66,17 @@ func runSwarm(s *simulation) {
 		w.startListings(duration)
 		w.startFaults(duration)
 	}
+	if s.hasRestrictedTopology() {
+		w.startTopologyFaults(duration)
+	}
 	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)
 	s.stopFaults()
-	w.runEpisode()
+	if s.hasRestrictedTopology() {
+		s.keepTopologyIfConnected()
+	} else {
+		w.runEpisode()
+	}
 	s.startStoppedDevices()
 	s.verifyProgress()
 	s.checkDisks()

@@ -1,0 +1,348 @@
+package routing
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// watchDelay is how long a relay may be silent after a datagram for it, before it is probed.
+	watchDelay = 150 * time.Millisecond
+	// A check fails after probeCount probes, which are at least minProbeInterval apart.
+	probeCount       = 4
+	minProbeInterval = 100 * time.Millisecond
+	// minCheckInterval bounds the share of a link that advertisements take.
+	minCheckInterval = 50 * time.Millisecond
+	// closingNoticeCount notices without a direct probe beside them show that their sender cannot reach this device.
+	closingNoticeCount = probeCount - 1
+	// A failed link is checked every retryInterval. For other paths that doubles, up to maxRetryDoublings times.
+	retryInterval     = time.Second
+	maxRetryDoublings = 8
+	// dormantHoldTime follows a passed check. Some exchanges have many messages and no answer, and would cause one each time.
+	dormantHoldTime = 2 * time.Minute
+
+	// These limit the checks that no link or relay needs: one in each interval, after a burst.
+	dormantCheckInterval, dormantCheckBurst = 5 * time.Second, 4
+	activeCheckInterval, activeCheckBurst   = 100 * time.Millisecond, 32
+)
+
+type checkMode uint8
+
+const (
+	// checkQuietly only probes.
+	checkQuietly checkMode = iota
+	// checkWithNotices also sends a notice through a relay with each probe.
+	checkWithNotices
+	// checkIfSilent starts after watchDelay, unless data arrives first.
+	checkIfSilent
+)
+
+// check is the state of the probes of one path.
+type check struct {
+	nextProbeAt time.Duration // 0 unless a check runs
+	isQueued    bool          // in Router.checks
+	mode        checkMode
+	startedAt   time.Duration // of the first probe
+	sentCount   int
+	helper      *path // relays the notices of a dormant router
+
+	nextCheckAt  time.Duration
+	failureCount int
+
+	// noticeCount notices have arrived since noticesSince, with no probe.
+	noticeCount  int
+	noticesSince time.Duration
+	probedAt     time.Duration // when the peer's latest probe arrived
+}
+
+func (c *check) cancelWatch() {
+	if c.mode == checkIfSilent && c.sentCount == 0 {
+		c.nextProbeAt = 0
+	}
+}
+
+func (r *Router) takeCheckToken(now time.Duration) bool {
+	if r.isActive {
+		return r.checkBudget.takeToken(activeCheckInterval, activeCheckBurst, now)
+	}
+	return r.checkBudget.takeToken(dormantCheckInterval, dormantCheckBurst, now)
+}
+
+func (r *Router) startOptionalCheck(p *path, now time.Duration) {
+	if p.nextProbeAt == 0 && now >= p.nextCheckAt && (p.link != nil || r.takeCheckToken(now)) {
+		r.startCheck(p, checkWithNotices, now)
+	}
+}
+
+// watchRelay makes sure that the failure of p, over which a datagram is relayed, is found within a second.
+func (r *Router) watchRelay(p *path, now time.Duration) {
+	if p.nextProbeAt == 0 && (!p.isFailed || now >= p.nextCheckAt) {
+		r.startCheck(p, checkIfSilent, now)
+	}
+}
+
+// startCheck does nothing if probes are already under way. Advance sends them.
+func (r *Router) startCheck(p *path, mode checkMode, now time.Duration) {
+	p.cancelWatch()
+	if p.nextProbeAt != 0 {
+		return
+	}
+	p.nextProbeAt, p.mode, p.sentCount, p.helper = max(now, p.startedAt+minCheckInterval), mode, 0, nil
+	if mode == checkIfSilent {
+		p.nextProbeAt += watchDelay
+	}
+	if !p.isQueued {
+		p.isQueued, r.checks = true, append(r.checks, p)
+	}
+	r.scheduleAdvance(p.nextProbeAt)
+}
+
+func (r *Router) advanceChecks(now time.Duration) {
+	for index := 0; index < len(r.checks); index++ { // A check may start another.
+		if p := r.checks[index]; p.nextProbeAt != 0 && now >= p.nextProbeAt {
+			r.advanceCheck(p, now)
+		}
+	}
+	r.checks = slices.DeleteFunc(r.checks, func(p *path) bool {
+		p.isQueued = p.nextProbeAt != 0
+		if p.isQueued {
+			r.scheduleAdvance(p.nextProbeAt)
+		}
+		return !p.isQueued
+	})
+}
+
+func (r *Router) advanceCheck(p *path, now time.Duration) {
+	if p.sentCount == probeCount {
+		r.failCheck(p, now)
+		return
+	}
+	if p.sentCount == 0 {
+		p.startedAt = now
+	}
+	r.sendProbes(p, now)
+	// A dormant router waits for one probe, because most checks end with it.
+	if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) {
+		r.sendNotice(p, now)
+	}
+	p.sentCount++
+	p.nextProbeAt = now + max(minProbeInterval, p.roundTrip/2)
+	if p.sentCount == probeCount {
+		p.nextProbeAt += p.roundTrip
+	}
+}
+
+func (r *Router) failCheck(p *path, now time.Duration) {
+	p.nextProbeAt, p.nextCheckAt, p.unansweredCount = 0, now+retryInterval, 0
+	if p.mode != checkWithNotices && p.provenAt > p.startedAt {
+		return // The peer still sends. If it hears nothing, it reports the failure itself.
+	}
+	if p.link == nil {
+		p.nextCheckAt = now + retryInterval<<min(p.failureCount, maxRetryDoublings)
+	}
+	p.failureCount++
+	r.setFailed(p, true, now)
+}
+
+func (r *Router) setFailed(p *path, isFailed bool, now time.Duration) {
+	if p.isFailed != isFailed {
+		p.isFailed = isFailed
+		if p.link != nil {
+			r.recordLinkChange(now)
+		}
+	}
+}
+
+// sendProbes tries the address from which the peer was last heard and, unless that is likely to work, all others.
+func (r *Router) sendProbes(p *path, now time.Duration) {
+	peer := r.findPeer(p, now)
+	if peer == nil {
+		return
+	}
+	request := r.makeProbe(p, peer, now)
+	request.timestamp = now
+	if p.link != nil {
+		r.fillUpdate(&request, p.link, now)
+	}
+	addresses := []string{peer.Address}
+	if !p.isProven(now) || p.sentCount >= probeCount/2 {
+		addresses = r.appendAddresses(addresses, p.id)
+	}
+	for index, address := range addresses {
+		if !slices.Contains(addresses[:index], address) {
+			target := *peer
+			target.Address = address
+			r.sendProbe(&target, &request)
+		}
+	}
+}
+
+// appendAddresses adds the listed address of id and, behind a NAT, its public ones.
+func (r *Router) appendAddresses(addresses []string, id NodeID) []string {
+	var listed netip.AddrPort
+	if member := findMember(r.members, id); member != nil {
+		addresses = append(addresses, member.Address)
+		listed, _ = netip.ParseAddrPort(member.Address)
+	}
+	if subject := r.table.find(id); subject != nil && subject.publicAddress.IsValid() {
+		addresses = append(addresses, subject.publicAddress.String())
+		// A NAT that preserves ports has chosen another only because two devices sent to one peer.
+		if listed.IsValid() {
+			addresses = append(addresses, netip.AddrPortFrom(subject.publicAddress.Addr(), listed.Port()).String())
+		}
+	}
+	return addresses
+}
+
+func (r *Router) makeProbe(p *path, to *model.Peer, now time.Duration) probe {
+	message := probe{isActive: r.isActive, hasClosedDevice: r.hasClosedDevice, tableID: r.table.id}
+	message.isUplink = p.link != nil && p.link.isUplink
+	if to == p.peer && now-p.heardAt < proofLifetime {
+		message.observed, _ = netip.ParseAddrPort(to.Address)
+	}
+	return message
+}
+
+func (r *Router) sendProbe(to *model.Peer, message *probe) {
+	r.buffer = message.append(r.buffer[:0])
+	r.host.SendMessage(to, r.buffer)
+}
+
+// HandleMessage processes a routing message, and reports whether it is well formed. from has its source address,
+// and is immutable. local is its destination address, if that is known.
+func (r *Router) HandleMessage(from *model.Peer, local netip.Addr, data []byte, now time.Duration) bool {
+	id := GetNodeID(from.Device)
+	if len(data) == 0 || id == r.id {
+		return len(data) > 0
+	}
+	switch data[0] {
+	case kindProbe:
+		message, isValid := decodeProbe(data, now)
+		if isValid {
+			r.handleProbe(r.getPath(id, now), from, local, &message, now)
+		}
+		return isValid
+	case kindNotice:
+		header, _, isValid := DecodeHeader(data[1:])
+		if isValid {
+			r.recordSource(r.getPath(id, now), from, now)
+			r.handleNotice(from, header, now)
+		}
+		return isValid
+	}
+	return true // of a later release
+}
+
+func (r *Router) handleProbe(p *path, from *model.Peer, local netip.Addr, message *probe, now time.Duration) {
+	r.recordSource(p, from, now)
+	wasActive := r.isActive
+	if message.hasClosedDevice {
+		r.activate(now)
+		r.provisionalUntil = now + provisionalTime
+	}
+	r.recordObservedAddress(message.observed, local, now)
+	if message.isReply {
+		r.handleReply(p, message, now)
+		return
+	}
+	p.probedAt, p.noticeCount = now, 0
+	if r.isActive {
+		r.handleUpdate(p, message, now)
+	}
+	reply := r.makeProbe(p, from, now)
+	reply.isReply, reply.isActive, reply.timestamp, reply.version = true, wasActive, message.timestamp, message.version
+	r.sendProbe(from, &reply)
+	if p.isFailed && now >= p.nextCheckAt {
+		r.startCheck(p, checkQuietly, now)
+	}
+}
+
+func (r *Router) handleReply(p *path, reply *probe, now time.Duration) {
+	if reply.timestamp > now || now-reply.timestamp > proofLifetime {
+		return // It answers an earlier process.
+	}
+	sample := now - reply.timestamp
+	// The estimate rises at once and falls slowly, so that a growing queue slows the probes.
+	p.roundTrip, p.provenAt, p.unansweredCount = max(sample, (3*p.roundTrip+sample)/4), now, 0
+	p.nextCheckAt, p.failureCount = now+retryInterval, 0
+	// If a second reply to an earlier check ended this one too, every retransmission would double the probes.
+	if reply.timestamp >= p.startedAt && p.sentCount > 0 {
+		p.nextProbeAt = 0
+	}
+	r.setFailed(p, false, now)
+	switch {
+	case !r.isActive:
+		if p.mode == checkWithNotices {
+			p.nextCheckAt = now + dormantHoldTime
+		}
+	case p.link != nil:
+		r.recordAcknowledgment(p, reply, now)
+	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id):
+		// A peer that this probe has activated chooses its own uplinks, or a contact would list all its joiners.
+		r.addUplink(p, now)
+	}
+}
+
+// sendNotice tells the peer, through a relay, that this device is probing it without an answer.
+func (r *Router) sendNotice(p *path, now time.Duration) {
+	hop := r.findRelay(p.id, now)
+	if hop == nil || hop == p {
+		if p.helper == nil {
+			p.helper = r.chooseHelper(p, now)
+		}
+		hop = p.helper
+	}
+	if hop != nil {
+		r.forwardNotice(r.findPeer(hop, now), r.MakeHeader(p.id))
+	}
+}
+
+// chooseHelper returns a random path, other than p, that was heard while p was not, or nil.
+func (r *Router) chooseHelper(p *path, now time.Duration) *path {
+	first := r.random.IntN(recentPathCount)
+	for offset := range recentPathCount {
+		// An odd stride visits each entry, and does not favour the one after an empty run.
+		if helper := r.recent[(first+7*offset)%recentPathCount]; helper != nil && helper != p && now-helper.heardAt < maxSendGap {
+			return helper
+		}
+	}
+	return nil
+}
+
+func (r *Router) forwardNotice(to *model.Peer, header Header) {
+	if to != nil {
+		r.buffer = header.Append(append(r.buffer[:0], kindNotice))
+		r.host.SendMessage(to, r.buffer)
+	}
+}
+
+func (r *Router) handleNotice(from *model.Peer, header Header, now time.Duration) {
+	if header.Destination != r.id {
+		if hop := r.findNextHop(header.Destination, now); hop != nil && header.HopLimit > 0 && hop.id != GetNodeID(from.Device) {
+			header.HopLimit--
+			r.forwardNotice(r.findPeer(hop, now), header)
+		}
+		return
+	}
+	if header.Source == r.id {
+		return
+	}
+	p := r.getPath(header.Source, now)
+	if now-p.noticesSince > maxSendGap {
+		p.noticeCount, p.noticesSince = 0, now
+	}
+	p.noticeCount++
+	switch {
+	case now-p.probedAt < maxSendGap:
+		// The probes arrive, so the replies may not.
+		r.startOptionalCheck(p, now)
+	case p.noticeCount >= closingNoticeCount:
+		r.MarkClosed(now)
+	case r.isActive && p.nextProbeAt == 0 && r.takeCheckToken(now):
+		// Probes from both ends at once open a path through two NATs or firewalls.
+		r.startCheck(p, checkQuietly, now)
+	}
+}

@@ -1,0 +1,232 @@
+package routing
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// tickInterval is the period of an active router's maintenance. A dormant one has no timer.
+	tickInterval = 500 * time.Millisecond
+	// provisionalTime is how long a peer's word keeps a router active until a closed device's advertisement arrives.
+	provisionalTime = 10 * time.Second
+	// closedTime is how long one proof of a failed first contact keeps this device closed.
+	closedTime = 5 * time.Minute
+)
+
+// NodeID is the first half of a device ID. It sorts in the same order.
+type NodeID uint64
+
+// GetNodeID returns the name of device in headers and advertisements.
+func GetNodeID(device model.DeviceID) NodeID { return NodeID(binary.BigEndian.Uint64(device[:])) }
+
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Host is what a Router needs of its driver.
+type Host interface {
+	// SendMessage sends one authenticated datagram directly to to.Address, for HandleMessage of that device.
+	// It may drop the datagram. It must neither retain message nor call the Router.
+	SendMessage(to *model.Peer, message []byte)
+}
+
+// Router selects the paths of one device. It is not safe for concurrent use.
+// Every time is that of one monotonic clock, whose readings exceed an hour.
+type Router struct {
+	host   Host
+	random *rand.Rand
+	id     NodeID
+	self   model.Member
+
+	members  []*model.Member // present, sorted by device
+	isListed bool
+
+	pathTable
+	checks      []*path // those with a nextProbeAt
+	checkBudget tokenBucket
+	links       []*path // those with a link
+	table       table
+	routes      routeTable
+	explorer    explorer
+	publisher   publisher
+
+	isActive         bool
+	hasClosedDevice  bool // this one, or one in the table
+	provisionalUntil time.Duration
+	closedUntil      time.Duration
+	// publicAddress is the source address of this device behind a NAT, or invalid.
+	publicAddress netip.AddrPort
+	// addressProbeCount is the number of peers that were asked for that address since the local one changed.
+	addressProbeCount int
+
+	nextTickAt, deadline time.Duration
+	buffer               []byte
+}
+
+// New returns a dormant router.
+func New(self model.Member, host Host, random *rand.Rand) *Router {
+	r := &Router{host: host, random: random, id: GetNodeID(self.Device), self: self}
+	r.paths = map[NodeID]*path{}
+	r.table.reset(random)
+	return r
+}
+
+// SetSelf replaces the incarnation, address or site of this device.
+func (r *Router) SetSelf(self model.Member, now time.Duration) {
+	if self.Address != r.self.Address {
+		r.publicAddress, r.addressProbeCount = netip.AddrPort{}, 0
+	}
+	r.self = self
+	r.updateListing()
+	r.requestPublication(now)
+}
+
+// SetMembers installs the present members of a view, which are sorted by device and immutable.
+func (r *Router) SetMembers(members []*model.Member, now time.Duration) {
+	previous, wasListed := r.members, r.isListed
+	r.members = members
+	r.updateListing()
+	r.dropIdlePaths(now)
+	if !r.isActive {
+		return
+	}
+	for _, entry := range r.table.entries {
+		if isListed(previous, entry.advertisement) && !isListed(members, entry.advertisement) {
+			entry.expiresAt = min(entry.expiresAt, now+departedLifetime)
+		}
+	}
+	if r.isListed != wasListed {
+		r.requestPublication(now)
+	}
+	r.explorer.resetBackoff()
+}
+
+func (r *Router) updateListing() {
+	member := findMember(r.members, r.id)
+	r.isListed = member != nil && member.Incarnation == r.self.Incarnation
+}
+
+func isListed(members []*model.Member, subject *advertisement) bool {
+	member := findMember(members, subject.origin)
+	return member != nil && member.Incarnation == subject.incarnation
+}
+
+func findMember(members []*model.Member, id NodeID) *model.Member {
+	var device model.DeviceID
+	binary.BigEndian.PutUint64(device[:], uint64(id))
+	index, _ := slices.BinarySearchFunc(members, device, func(member *model.Member, device model.DeviceID) int {
+		return member.Device.Compare(device)
+	})
+	if index < len(members) && GetNodeID(members[index].Device) == id {
+		return members[index]
+	}
+	return nil
+}
+
+// GetDeadline returns when Advance is due, or 0 if it is not. Every other method that takes a time may lower it.
+func (r *Router) GetDeadline() time.Duration { return r.deadline }
+
+func (r *Router) scheduleAdvance(at time.Duration) {
+	if r.deadline == 0 || at < r.deadline {
+		r.deadline = at
+	}
+}
+
+// Advance runs the timeouts that are due.
+func (r *Router) Advance(now time.Duration) {
+	if r.deadline == 0 || now < r.deadline {
+		return
+	}
+	r.deadline = 0
+	if r.isActive && now >= r.nextTickAt {
+		r.runTick(now)
+	}
+	if r.isActive {
+		r.publishIfDue(now)
+		r.scheduleAdvance(r.nextTickAt)
+	}
+	r.advanceChecks(now)
+}
+
+func (r *Router) runTick(now time.Duration) {
+	r.nextTickAt = now + tickInterval
+	if r.table.dropExpired(now) {
+		r.routes.isStale = true
+	}
+	r.hasClosedDevice = r.IsClosed(now) || r.table.hasClosedDevice(r.id)
+	if !r.hasClosedDevice && now >= r.provisionalUntil {
+		r.deactivate()
+		return
+	}
+	r.dropIdlePaths(now)
+	r.maintainLinks(now)
+	r.explore(now)
+	r.requestPublicationIfChanged(now)
+}
+
+// IsClosed reports whether some members cannot contact this device first.
+func (r *Router) IsClosed(now time.Duration) bool {
+	return r.publicAddress.IsValid() || now < r.closedUntil
+}
+
+// MarkClosed reports that a member cannot reach the advertised address of this device.
+func (r *Router) MarkClosed(now time.Duration) {
+	r.closedUntil = now + closedTime
+	r.announceClosure(now)
+}
+
+func (r *Router) announceClosure(now time.Duration) {
+	r.hasClosedDevice = true
+	r.activate(now)
+	r.requestPublicationIfChanged(now)
+}
+
+func (r *Router) activate(now time.Duration) {
+	if !r.isActive {
+		r.isActive, r.nextTickAt, r.provisionalUntil = true, now, now+provisionalTime
+		r.checkBudget, r.routes.isStale = tokenBucket{}, true
+		r.scheduleAdvance(now)
+	}
+}
+
+func (r *Router) deactivate() {
+	for _, neighbor := range r.links {
+		neighbor.link = nil
+	}
+	r.isActive, r.links, r.routes, r.explorer = false, nil, routeTable{}, explorer{}
+	r.publisher = publisher{sequence: r.publisher.sequence}
+	r.table.reset(r.random)
+}
+
+// recordObservedAddress compares the source address that a peer has seen with local, at which its datagram has arrived.
+func (r *Router) recordObservedAddress(observed netip.AddrPort, local netip.Addr, now time.Duration) {
+	advertised, err := netip.ParseAddrPort(r.self.Address)
+	ip := observed.Addr()
+	switch {
+	case err != nil || !ip.IsValid() || ip.IsLoopback() || ip == local.WithZone("") || ip == advertised.Addr():
+	case ip == r.publicAddress.Addr():
+		// A NAT may give each peer another port. The first one serves as well as any.
+	case r.publicAddress.IsValid() && now < r.publisher.publishedAt+minAddressLifetime:
+		// Behind two NATs, peers disagree.
+	default:
+		r.publicAddress = observed
+		r.announceClosure(now)
+	}
+}
+
+// tokenBucket is full when it has its zero value.
+type tokenBucket struct{ fullAt time.Duration }
+
+func (b *tokenBucket) takeToken(interval time.Duration, capacity int, now time.Duration) bool {
+	fullAt := max(b.fullAt, now) + interval
+	if fullAt > now+time.Duration(capacity)*interval {
+		return false
+	}
+	b.fullAt = fullAt
+	return true
+}

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/internal/node/routing"
+	"cepheid.example/ceres/internal/node/transport"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+const (
+	// relayOverhead is what each hop adds to a datagram.
+	relayOverhead = routing.HeaderSize + transport.ShortOverhead
+	// relayedPrefix starts the address of an unlisted sender whose message was relayed.
+	relayedPrefix = "relayed:"
+)
+
+// pathDriver does for the production router of a process what package transport does, without the cryptography.
+type pathDriver struct {
+	*process
+	router *routing.Router
+	// directPeers has the source of each device's latest direct datagram.
+	directPeers    map[model.DeviceID]*model.Peer
+	deadline       time.Duration // for which a callback is scheduled, or 0
+	forwardedCount int
+}
+
+// routingMessage is a message between routers. It embeds another only to pass as a wire.Message.
+type routingMessage struct {
+	wire.Ping
+	data []byte
+}
+
+// hop is the state of a relayed message.
+type hop struct {
+	header        routing.Header
+	origin        *model.Peer
+	originSite    int
+	class         messageClass
+	datagramCount int
+}
+
+func (p *process) startRouter() {
+	s := p.simulation
+	p.paths = &pathDriver{process: p, directPeers: map[model.DeviceID]*model.Peer{}}
+	p.paths.router = routing.New(model.Member{Peer: *p.peer}, p.paths, rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())))
+}
+
+func (d *pathDriver) getTime() time.Duration { return d.Now() + time.Hour }
+
+// advanceRouter runs the router's timeouts, and schedules the next.
+func (d *pathDriver) advanceRouter() {
+	d.router.Advance(d.getTime())
+	deadline := d.router.GetDeadline()
+	if deadline == 0 || d.deadline != 0 && d.deadline <= deadline {
+		return
+	}
+	d.deadline = deadline
+	delay := time.Duration(int64(deadline-d.getTime())*nominalClockRate/d.clockRate) + time.Microsecond
+	d.scheduleCallback(max(delay, 0), func() {
+		if d.deadline == deadline {
+			d.deadline = 0
+		}
+	})
+}
+
+// SendMessage implements routing.Host.
+func (d *pathDriver) SendMessage(to *model.Peer, message []byte) {
+	arrival := event{
+		kind: eventArrival, envelope: wire.Envelope{Message: &routingMessage{data: slices.Clone(message)}},
+		size: len(message) + transport.ShortOverhead + udpOverhead,
+	}
+	d.addressArrival(&arrival, to)
+	d.transmitCopy(to, arrival, classAll, 1)
+}
+
+// addressArrival sets the receiver and the sender of a direct datagram, as the topology translates them.
+func (d *pathDriver) addressArrival(arrival *event, to *model.Peer) {
+	receiver, source := d.simulation.routeDatagram(d.device, to.Address)
+	if receiver != nil && receiver.id != to.Device && to.Device != (model.DeviceID{}) {
+		receiver = nil
+	}
+	arrival.receiver, arrival.sender = receiver, d.peer
+	if source != d.peer.Address {
+		translated := *d.peer
+		translated.Address, arrival.sender = source, &translated
+	}
+}
+
+// selectTarget returns where a message for to is sent directly, or nil and the destination of a relayed one.
+func (d *pathDriver) selectTarget(to *model.Peer) (target *model.Peer, destination routing.NodeID) {
+	target = to
+	if to.Device != (model.DeviceID{}) {
+		choice := d.router.SelectPath(to.Device, d.getTime())
+		if choice.IsRelayed {
+			return nil, routing.GetNodeID(to.Device)
+		}
+		if heard := d.directPeers[to.Device]; heard != nil && heard.Incarnation == to.Incarnation {
+			return heard, 0
+		}
+		target = &model.Peer{Device: to.Device, Address: cmp.Or(choice.Address, to.Address)}
+	}
+	if text, isRelayed := strings.CutPrefix(target.Address, relayedPrefix); isRelayed {
+		id, _ := strconv.ParseUint(text, 16, 64)
+		return nil, routing.NodeID(id)
+	}
+	return target, 0
+}
+
+func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
+	s := d.simulation
+	arrival, class, datagramCount := d.makeArrival(to, s.findDestination(to), envelope)
+	targets := make([]*model.Peer, 0, 2)
+	target, destination := d.selectTarget(to)
+	if target == nil {
+		arrival.hop = &hop{d.router.MakeHeader(destination), d.peer, d.device.slot.site, class, datagramCount}
+		arrival.size += datagramCount * relayOverhead
+		target = d.router.SelectNextHop(destination, d.getTime())
+	} else if heard := d.directPeers[to.Device]; heard != nil && heard.Address != target.Address {
+		targets = append(targets, heard) // The device has restarted, or this is a clone.
+	}
+	if target == nil {
+		d.traceLoss(to, envelope, "no route")
+		return
+	}
+	for _, target := range append(targets, target) {
+		d.addressArrival(&arrival, target)
+		d.countSiteBytes(&arrival)
+		d.transmitCopies(target, arrival, class, datagramCount)
+	}
+}
+
+func (d *pathDriver) countSiteBytes(arrival *event) {
+	site, t := d.device.slot.site, d.simulation.topology
+	switch {
+	case arrival.receiver == nil || arrival.receiver.slot.site == site:
+	case arrival.hop == nil || arrival.hop.originSite == site:
+		t.siteBytes += int64(arrival.size)
+	default:
+		t.transitBytes += int64(arrival.size)
+	}
+}
+
+// acceptArrival passes e to the router, and reports whether it is for the core. It then sets e.sender to the origin.
+func (d *pathDriver) acceptArrival(e *event) bool {
+	now, from := d.getTime(), e.sender
+	if d.refuses(from.Device) {
+		return false
+	}
+	d.directPeers[from.Device] = from
+	if message, isRouting := e.envelope.Message.(*routingMessage); isRouting {
+		local, _ := netip.ParseAddrPort(d.device.address)
+		if !d.router.HandleMessage(from, local.Addr(), message.data, now) {
+			d.fail("undecodable-message", "%s cannot decode the routing message %x", d.device.name, message.data)
+		}
+		return false
+	}
+	d.router.RecordData(from, now)
+	if e.hop == nil {
+		return true
+	}
+	next := *e.hop
+	isLocal, target := d.router.AcceptRelayed(from.Device, &next.header, now)
+	switch {
+	case isLocal:
+		e.sender = d.getRelayedSender(&next)
+	case target != nil:
+		d.forwardedCount++
+		arrival := *e
+		arrival.kind, arrival.hop = eventArrival, &next
+		d.addressArrival(&arrival, target)
+		d.countSiteBytes(&arrival)
+		d.transmitCopy(target, arrival, next.class, next.datagramCount)
+	default:
+		d.traceLoss(next.origin, e.envelope, "no route from that device")
+	}
+	return isLocal
+}
+
+func (d *pathDriver) getRelayedSender(relayed *hop) *model.Peer {
+	sender := *relayed.origin
+	sender.Address = relayedPrefix + relayed.header.Source.String()
+	if view := d.core.GetView(); view != nil && view.ListsProcess(&sender) {
+		sender.Address = view.FindPresentMember(sender.Device).Address
+	}
+	return &sender
+}
+
+// passesDatagram reports whether a datagram of a blob transfer would now reach receiver. Every router on its path
+// takes part as for a message, but it takes no time.
+func (d *pathDriver) passesDatagram(receiver *process) bool {
+	s, current := d.simulation, d
+	target, destination := d.selectTarget(receiver.peer)
+	header, isRelayed := d.router.MakeHeader(destination), target == nil
+	if isRelayed {
+		target = d.router.SelectNextHop(destination, d.getTime())
+	}
+	for target != nil {
+		var arrival event
+		current.addressArrival(&arrival, target)
+		current.advanceRouter()
+		next := arrival.receiver
+		if next == nil || next.process == nil || next.process.isPaused() || !s.isConnected(current.device.slot, next.slot) {
+			return false
+		}
+		current, target = next.process.paths, nil
+		current.directPeers[arrival.sender.Device] = arrival.sender
+		current.router.RecordData(arrival.sender, current.getTime())
+		isLocal := !isRelayed
+		if isRelayed {
+			isLocal, target = current.router.AcceptRelayed(arrival.sender.Device, &header, current.getTime())
+		}
+		if isLocal {
+			return current.process == receiver
+		}
+	}
+	return false
+}
