@@ -31,31 +31,6 @@ const (
 	routeEnd   = "--to=-19.8,34.82"
 )
 
-func (u user) openClient() *client.Client {
-	u.t.Helper()
-	nodeClient, err := client.Open(u.dataDirectory)
-	requireNoError(u.t, err)
-	u.t.Cleanup(nodeClient.Close)
-	return nodeClient
-}
-
-// requestHTTP returns the status code and the body of a response.
-func (u user) requestHTTP(method, target, body string) (int, string) {
-	u.t.Helper()
-	token, err := client.ReadToken(u.dataDirectory)
-	requireNoError(u.t, err)
-	request, err := http.NewRequestWithContext(u.t.Context(), method, u.openClient().GetBaseURL()+target, strings.NewReader(body))
-	requireNoError(u.t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
-	requireNoError(u.t, err)
-	defer response.Body.Close()
-	var content bytes.Buffer
-	_, err = content.ReadFrom(response.Body)
-	requireNoError(u.t, err)
-	return response.StatusCode, content.String()
-}
-
 func TestParametersAndSharedFiles(t *testing.T) {
 	t.Parallel()
 	// With groups of 3, most files are not on the device that uses them, and the submitter runs no job.

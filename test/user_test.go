@@ -1,17 +1,17 @@
-//go:build linux
-
 package test
 
 import (
+	"bytes"
 	"context"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -57,9 +57,7 @@ func (u user) newCommand(program string, arguments ...string) *exec.Cmd {
 func (u user) runProgram(program string, arguments ...string) commandResult {
 	u.t.Helper()
 	command := u.newCommand(program, arguments...)
-	// After testTimeout, a node that the program has started would hold its output open for ever.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	cancelProcessGroup(command)
 	return runCommand(u.t, command, u.stdin)
 }
 
@@ -100,4 +98,29 @@ func findProgram(t *testing.T, name string) string {
 		t.Skip(err)
 	}
 	return path
+}
+
+// requestHTTP returns the status code and the body of a response.
+func (u user) requestHTTP(method, target, body string) (int, string) {
+	u.t.Helper()
+	token, err := client.ReadToken(u.dataDirectory)
+	requireNoError(u.t, err)
+	request, err := http.NewRequestWithContext(u.t.Context(), method, u.openClient().GetBaseURL()+target, strings.NewReader(body))
+	requireNoError(u.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(u.t, err)
+	defer response.Body.Close()
+	var content bytes.Buffer
+	_, err = content.ReadFrom(response.Body)
+	requireNoError(u.t, err)
+	return response.StatusCode, content.String()
+}
+
+func (u user) openClient() *client.Client {
+	u.t.Helper()
+	nodeClient, err := client.Open(u.dataDirectory)
+	requireNoError(u.t, err)
+	u.t.Cleanup(nodeClient.Close)
+	return nodeClient
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package test
+
+import "os/exec"
+
+func cancelProcessGroup(*exec.Cmd) {}
