@@ -87,8 +87,8 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 	case err != nil:
 		return nil, err
 	case answer.Spec != spec && closure.RemoveClosures(answer.Spec) != closure.RemoveClosures(spec):
-		submitted := convertSpec(spec)
-		return nil, newSpecMismatch(job, submitted, describeParameterDifference(job.Spec.GetParameters(), submitted.GetParameters()))
+		existing, submitted := convertSpec(closure.RemoveClosures(answer.Spec)), convertSpec(closure.RemoveClosures(spec))
+		return nil, newSpecMismatch(job, submitted, describeParameterDifference(existing.GetParameters(), submitted.GetParameters()))
 	case answer.Phases != nil:
 		s.metrics.phases.addJob(answer.Phases)
 	}

@@ -83,7 +83,8 @@ func (s *session) listOmittedRoads(ctx context.Context, references []string, tim
 
 // describeOtherClosures returns a warning if job, which holds the ID of a route with parameters, was planned on other closures, and otherwise "".
 func describeOtherClosures(job *client.Job, parameters *client.Parameters) string {
-	used, expected := job.Spec.Environment[client.ClosuresVariable], parameters.Environment[client.ClosuresVariable]
+	used := cmp.Or(job.Spec.Environment[client.ClosuresVariable], client.ClosuresNone) // A route of an earlier release has no version.
+	expected := cmp.Or(parameters.Environment[client.ClosuresVariable], client.ClosuresNone)
 	if used == expected || expected == client.ClosuresLatest || job.State == client.StateQueued {
 		return ""
 	}

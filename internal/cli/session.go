@@ -143,7 +143,14 @@ func (s *session) submitJob(ctx context.Context, submission client.Submission, b
 		return nodeClient.Submit(ctx, submission)
 	})
 	mismatch, isResponse := errors.AsType[*client.Error](err)
-	if isResponse && mismatch.Job != nil && isBuiltinJob(mismatch.Job, builtinName, submission.Input) && submission.EqualsParameters(mismatch.Job.Spec.GetParameters()) {
+	if !isResponse || mismatch.Job == nil || !isBuiltinJob(mismatch.Job, builtinName, submission.Input) {
+		return job, err
+	}
+	submitted, existing := submission.Parameters, mismatch.Job.Spec.GetParameters()
+	if builtinName == client.RouteProgram {
+		submitted, existing = submitted.WithoutClosures(), existing.WithoutClosures()
+	}
+	if submitted.EqualsParameters(existing) {
 		return s.getJob(ctx, submission.ID, submission.Wait)
 	}
 	return job, err
