@@ -68,18 +68,21 @@ func (s *Server) loadSentFile(ctx context.Context, id string, content []byte) (s
 	file = template.Sheet{Content: content, Day: sent.Day, IsDelivery: sent.IsDelivery}
 	if len(content) > 0 {
 		if sha256.Sum256(content) != job.Spec.Input.Digest {
-			err = newError(client.CodeInvalidRequest, "the file is not the one that was sent as %q; send another file as a correction", sent.ID)
+			err = newError(client.CodeInvalidRequest, "the file is not the one that was sent as %q; send another file as a correction",
+				sent.ID)
 		}
 		return sent, file, err
 	}
 	var isStored bool
 	if file.Content, isStored, err = s.sheets.Templates.LoadInput(ctx, job.Spec.Input.Digest); err == nil && !isStored {
-		err = newError(client.CodeNotFound, "the mesh keeps only the files that had a question when they were sent, and not that of %q; add the file", sent.ID)
+		err = newError(client.CodeNotFound, "the mesh keeps only the files that had a question when they were sent, and not that of %q; add the file",
+			sent.ID)
 	}
 	return sent, file, err
 }
 
-// recountSheet sends a sheet's own file as its correction, which gets the current answers. It revives no sheet that is out of the sum.
+// recountSheet sends a sheet's own file as its correction, which gets the current
+// answers. It revives no sheet that is out of the sum.
 func (s *Server) recountSheet(ctx context.Context, sent client.Sheet, content []byte) (*client.Sheet, error) {
 	if sent.State.IsSettled() && sent.State != client.SheetCounted {
 		return &sent, nil

@@ -105,9 +105,10 @@ func (c *answerCommand) answerSheet(ctx context.Context, session *session, promp
 		if request.Answers = answers; current != nil {
 			request.Seen = current.Seen
 		}
-		current, err = callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Questionnaire, error) {
-			return nodeClient.AnswerQuestions(ctx, request)
-		})
+		current, err = callMajority(ctx, session, c.Timeout,
+			func(ctx context.Context, nodeClient *client.Client) (*client.Questionnaire, error) {
+				return nodeClient.AnswerQuestions(ctx, request)
+			})
 		return err
 	}
 	err := sendAnswers(nil)
@@ -137,7 +138,8 @@ func (c *answerCommand) checkChanges(current *client.Questionnaire) error {
 		earlierKey, _, _ := strings.Cut(question.Answer, "=")
 		for _, answer := range c.Answers {
 			if key, _, _ := strings.Cut(answer, "="); !c.Change && key == earlierKey && answer != question.Answer {
-				return newExitError(exitSpecMismatch, "the mesh has the answer %s; add --change to replace it for everyone", question.Answer)
+				return newExitError(exitSpecMismatch, "the mesh has the answer %s; add --change to replace it for everyone",
+					question.Answer)
 			}
 		}
 	}

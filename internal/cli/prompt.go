@@ -29,7 +29,8 @@ type prompter struct {
 
 func newPrompter(console *Console, mayAsk bool) *prompter {
 	stdin, _ := console.Stdin.(*os.File)
-	return &prompter{console, mayAsk && stdin != nil && isTerminal(stdin) && isTerminal(console.Stderr), bufio.NewReader(console.Stdin)}
+	isInteractive := mayAsk && stdin != nil && isTerminal(stdin) && isTerminal(console.Stderr)
+	return &prompter{console, isInteractive, bufio.NewReader(console.Stdin)}
 }
 
 // askQuestions asks until each open question is answered or was passed over. submit stores an answer and returns the

@@ -218,11 +218,11 @@ tally: note: row 4 has the note "dry"
 tally: note: did not use column 4 ("Needed") with "7"
 tally: note: did not use column 4 ("Needed") with "8"
 tally: note: skipped the worksheet "Sheet2"
-tally: note: used the answers column:needed=ignore, note:notes:dry=count, worksheet:sheet2=skip
+tally: note: used the answers column:needed=ignore, note:notes:dry=count, worksheet:sheet2:879ee9f9=skip
 `
 	rows := "Count\n" + header + "FOOD\nA,rice,100,7,dry\n" + header + "B,rice,50,8\nTotal,rice,150\nTotal,,150\nSignature:\n"
 	input := newWorkbook(makeWorksheet(rows), makeWorksheet("Read me\nVersion:,2")).encodeFile(t)
-	if stderr := guesttest.RunJob(t, input, "--answers=column:needed=ignore,note:notes:dry=count,worksheet:sheet2=skip,unused=count").Stderr; string(stderr) != expected {
+	if stderr := guesttest.RunJob(t, input, "--answers=column:needed=ignore,note:notes:dry=count,worksheet:sheet2:879ee9f9=skip,unused=count").Stderr; string(stderr) != expected {
 		t.Errorf("stderr is %q; expected %q", stderr, expected)
 	}
 	if stderr := guesttest.RunJob(t, []byte(twoSites+strings.Repeat("Total,,150\n", 1000))).Stderr; !strings.HasSuffix(string(stderr), " 43 and 960 more\n") {

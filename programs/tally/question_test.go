@@ -51,6 +51,8 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 		{"a running log with a neutral title", strings.Replace(runningLog, " received", "", 1), forDay + " --deliveries", "log=day", "A,water,100,\n"},
 		{"a running log with unclear dates", logHeader + "01/09/2027,A,x,300\n09/01/2027,A,x,100\n", forDay, "log=day dates=day-first", "A,x,100,\n"},
 		{"a running log without years", logHeader + "31 Dec,A,x,300\n9 Jan,A,x,100\n", forDay, "year=nearest log=day", "A,x,100,\n"},
+		{"a running log of stock", strings.Replace(runningLog, "qty received", "stock", 1), forDay, "log=day", "A,water,100,\n"},
+		{"an untitled column", ",site,item,qty,\n1,A,x,5,dry\n", "", "column:-1=ignore file:column:-5=ignore", "A,x,5,\n"},
 		{"expired goods", "site,item,qty,expiry\nA,x,5,2027-01-08\nA,y,7,2027-01-09\n", forDay, "expired=skip", "A,y,7,\n"},
 		{"two worksheets", string(newWorkbook(makeWorksheet(twoSites), makeWorksheet(inputHeader+"C,x,5")).encodeFile(t)), "", "worksheets:9776c0cb=2", "C,x,5,\n"},
 	} {
@@ -90,6 +92,22 @@ func TestCleanSheetsNeedNoAnswer(t *testing.T) {
 	}
 }
 
+// A node looks for answers only if a reading without any says that they may matter.
+func TestAnswerAppliesToASheetWithoutAQuestion(t *testing.T) {
+	for _, test := range []struct{ input, answer, expected string }{
+		{inputHeader + "North,x,100\nSouth,x,50\nWilaya,x,900\n", "name:wilaya=skip", "North,x,100,\nSouth,x,50,\n"},
+		{inputHeader + "North,x,100\nTotal,x,100\n", "name:total=count", "North,x,100,\nTotal,x,100,\n"},
+		{"site,item,qty,Arrived\nA,x,5,\n", "column:arrived=status,status:arrived:=skip", ""},
+		{"site,item,qty,Status\nA,x,5,\n", "status:status:=skip", ""},
+		{"date,site,item,stock\n2027-01-08,A,x,5\n2027-01-09,A,y,7\n", "log=day", "A,y,7,\n"},
+	} {
+		if result := count.ReadSheet(strings.NewReader(test.input), supply.ParseOptions([]string{forDay})); !result.IsCounted() || !result.MayUseAnswers {
+			t.Errorf("%q has the failure %q and MayUseAnswers %v; expected none and true", test.input, result.DescribeFailure(), result.MayUseAnswers)
+		}
+		expectOutput(t, test.input, test.expected, forDay, "--answers="+test.answer)
+	}
+}
+
 func TestMisplacedWordsAreAskedAbout(t *testing.T) {
 	for key, input := range map[string]string{
 		"name:district":      inputHeader + "North,x,5\nNorth,y,7\nDistrict,x,5\nDistrict,y,7\n",
@@ -116,6 +134,8 @@ func TestAnswerCanRefuseASheet(t *testing.T) {
 	expectQuestion(t, "site,item,qty,Hali\nA,x,5,B\n", "column:hali", "--answers=column:hali=nonsense")
 	expectRefusal(t, []byte(runningLog), "no row is dated 2027-01-10", "--for-day=2027-01-10", "--answers=log=day")
 	expectRefusal(t, []byte(runningLog+",A,oil,5\n"), "row 4: it has no date", forDay, "--answers=log=day")
+	expectRefusal(t, []byte(logHeader+"01/09/2027,A,x,5\n01/31/2027,A,y,5\n"), "has one that cannot be", forDay, "--answers=dates=day-first,log=day")
+	expectRefusal(t, []byte("site,item,received,_uuid\nA,x,5,u1\nA,x,7,u1\n"), "other content", "--answers=file:repeats=once")
 	expectRefusal(t, []byte(twoSites), "expected YYYY-MM-DD", "--for-day=9 Jan 2027")
 }
 

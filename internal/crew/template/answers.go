@@ -132,7 +132,8 @@ func (a *Answers) Check(arguments []string) string {
 		const advice = "; `ceres answer` counts it again"
 		switch _, values := a.getHistory(findFlag(arguments, templateFlag), key, findFlag(arguments, fileFlag)).listCurrent(); {
 		case len(values) > 1:
-			return fmt.Sprintf("it was read with the answer %s=%s, and another person has answered otherwise%s", key, used[key], advice)
+			return fmt.Sprintf("it was read with the answer %s=%s, and another person has answered otherwise%s", key,
+				used[key], advice)
 		case len(values) == 1 && values[0] != used[key]:
 			return fmt.Sprintf("it was read with the answer %s=%s, which has since been changed%s", key, used[key], advice)
 		}

@@ -71,7 +71,8 @@ func (s *Service) makeEvent(sheet Sheet, before *count.Result, listed *listing, 
 	after := s.readSheet(sheet, values)
 	for key, value := range maps.Clone(added.Answers) {
 		hasChoice := func(question supply.Question) bool {
-			return slices.ContainsFunc(question.Choices, func(choice supply.Choice) bool { return choice.Key == key && (choice.Value == value || value == "") })
+			return slices.ContainsFunc(question.Choices,
+				func(choice supply.Choice) bool { return choice.Key == key && (choice.Value == value || value == "") })
 		}
 		index := slices.IndexFunc(after.Questions, hasChoice)
 		if index < 0 && !slices.ContainsFunc(before.Questions, hasChoice) && listed.getValues(before.Template, file)[key] != value {
@@ -113,14 +114,16 @@ func describeResult(result *count.Result, sheet Sheet, answers *Answers) client.
 			hashes, values := answers.getHistory(result.Template, choice.Key, file).listCurrent()
 			described.Seen = append(described.Seen, hashes...)
 			if len(values) > 1 && slices.Contains(values, choice.Value) {
-				described.Questions[index].DisputedAnswers = append(described.Questions[index].DisputedAnswers, choice.FormatAnswer())
+				described.Questions[index].DisputedAnswers = append(described.Questions[index].DisputedAnswers,
+					choice.FormatAnswer())
 			}
 		}
 	}
 	slices.Sort(described.Seen)
 	described.Seen = slices.Compact(described.Seen)
 	if _, isWhole := formatArguments(result, sheet); !isWhole {
-		described.Error = fmt.Sprintf("the answers about this sheet exceed %d bytes; split the file, or give one answer about all its notes", MaxArgumentsSize)
+		described.Error = fmt.Sprintf("the answers about this sheet exceed %d bytes; split the file, or give one answer about all its notes",
+			MaxArgumentsSize)
 	}
 	return described
 }

@@ -19,7 +19,8 @@ func (h *header) resolveStockCard() {
 			counts[c.kind]++
 		}
 	}
-	h.isStockCard = counts[stockKind]+counts[balanceKind] == 1 && counts[plainKind] == 0 && counts[openingKind]+counts[receivedKind] > 0
+	h.isStockCard = counts[stockKind]+counts[balanceKind] == 1 && counts[plainKind] == 0 &&
+		counts[openingKind]+counts[receivedKind] > 0
 	for index := range h.columns {
 		switch c := &h.columns[index]; {
 		case c.role != quantityRole || c.isAnswered || c.kind < receivedKind:

@@ -163,7 +163,8 @@ func (c *column) getStatusKey(text string) string {
 
 func (t *table) askAboutStatus(c *column, text, observation string) (isExcluded bool, err error) {
 	value, err := t.askOrRefuse(observation+" Do such rows count?", "Only a part of the quantity counts",
-		makeChoices(c.getStatusKey(text), countValue, "Yes, the goods are there and can be used", skipValue, "No, leave out such rows")...)
+		makeChoices(c.getStatusKey(text), countValue, "Yes, the goods are there and can be used", skipValue,
+			"No, leave out such rows")...)
 	return value == skipValue, err
 }
 
@@ -182,9 +183,11 @@ func (t *table) askAboutNote(location, keyPrefix, text string, isInRow bool) (is
 	}
 	// What a person has said about this note precedes what they have said about all.
 	if value := t.options.Answers[key]; value != skipValue && value != editValue {
-		choices = append(choices, makeChoices(allNotesKey, countValue, "I have read every note in this file, and none changes a count")...)
+		choices = append(choices, makeChoices(allNotesKey, countValue,
+			"I have read every note in this file, and none changes a count")...)
 	}
-	value, err := t.askOrRefuse(fmt.Sprintf("%s has the note %.200q. Does it change a count?", location, text), "Yes, it changes a quantity", choices...)
+	value, err := t.askOrRefuse(fmt.Sprintf("%s has the note %.200q. Does it change a count?", location, text),
+		"Yes, it changes a quantity", choices...)
 	return value == skipValue, err
 }
 
@@ -195,9 +198,11 @@ func (t *table) askAboutColumns(h *header, suffix string) {
 		c, description := &h.columns[index], h.describeColumn(index)+suffix
 		t.askAboutColumn(c, description)
 		// KoboToolbox leaves _validation_status empty until someone reviews a submission.
-		isBlankAsked := c.hasStatus && c.title != "_validation_status" || c.isAnswered || t.options.Answers[c.getStatusKey("")] != ""
+		isBlankAsked := c.hasStatus && c.title != "_validation_status" || c.isAnswered ||
+			t.options.Answers[c.getStatusKey("")] != ""
 		if c.role == statusRole && c.blankRowNumber != 0 && isBlankAsked {
-			if _, err := t.askAboutStatus(c, "", fmt.Sprintf("In row %d, %s is empty.", c.blankRowNumber, description)); err != nil {
+			if _, err := t.askAboutStatus(c, "", fmt.Sprintf("In row %d, %s is empty.", c.blankRowNumber,
+				description)); err != nil {
 				t.rowErrors = append(t.rowErrors, err)
 			}
 		}

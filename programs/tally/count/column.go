@@ -117,6 +117,8 @@ type column struct {
 	// targetRole is the role whose "other" a column with otherChoiceRole replaces.
 	targetRole role
 	isAnswered bool
+	// isOutsideTemplate means that it follows the last title, so that its answer holds for one file.
+	isOutsideTemplate bool
 	// doubt says why the column is asked about in spite of its title or its answer.
 	doubt   string
 	samples []string
@@ -160,7 +162,8 @@ func lookUpFoldedTitle(title string) meaning {
 	if result := find(title); result.role != unknownRole || title == "" {
 		return result
 	}
-	if result := find(strings.TrimSuffix(title, "name")); result.role == siteRole || result.role == itemRole || result.role == areaRole {
+	if result := find(strings.TrimSuffix(title, "name")); result.role == siteRole || result.role == itemRole ||
+		result.role == areaRole {
 		return result
 	}
 	for _, word := range strings.Fields(quantityWords) {
@@ -204,7 +207,8 @@ func (c *column) addHashtag(hashtag string) {
 	case titled.role == quantityRole && tagged.role == quantityRole && (titled.kind == plainKind || tagged.kind == plainKind):
 		c.listed.kind = max(titled.kind, tagged.kind)
 	case titled.role == unknownRole && tagged.role <= unitRole && warningWords.hasWordOf(c.title):
-	case titled.role == unknownRole, titled.role == tagged.role && titled.kind == tagged.kind, titled.role == ignoredRole && tagged.role > unitRole:
+	case titled.role == unknownRole, titled.role == tagged.role && titled.kind == tagged.kind, titled.role == ignoredRole &&
+		tagged.role > unitRole:
 		c.listed = tagged
 	case tagged.role != unknownRole || titled.role <= unitRole:
 		c.listed = meaning{}
@@ -228,13 +232,21 @@ func isHashtag(text string) bool {
 	return true
 }
 
+//go:noinline
+func (c *column) getKey() string {
+	if c.isOutsideTemplate {
+		return supply.FileKeyPrefix + columnKeyPrefix + c.keyPart
+	}
+	return columnKeyPrefix + c.keyPart
+}
+
 // applyAnswer gives the column the meaning that a person has chosen, or else the listed one.
 func (c *column) applyAnswer(a *asker) {
 	c.meaning, c.isAnswered = c.listed, false
 	if len(a.options.Answers) == 0 {
 		return
 	}
-	value := a.getAnswer(columnKeyPrefix + c.keyPart)
+	value := a.getAnswer(c.getKey())
 	for _, choice := range &columnChoices {
 		if choice.value == value {
 			c.meaning, c.isAnswered = choice.meaning, true
@@ -276,7 +288,7 @@ func (a *asker) askAboutColumn(c *column, description string) {
 	if c.doubt != "" {
 		question.Text += " " + c.doubt
 	}
-	key := columnKeyPrefix + c.keyPart
+	key := c.getKey()
 	for index, choice := range &columnChoices {
 		question.Choices = append(question.Choices, supply.Choice{Key: key, Value: choice.value, Text: choice.text})
 		if c.doubt == "" && a.options.Answers[key] == choice.value {

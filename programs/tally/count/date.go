@@ -67,7 +67,8 @@ func parseDate(text string, isExpiry bool) (writtenDate, dateForm) {
 		text = text[:max(0, strings.LastIndexAny(text[:colon], "T "))]
 	}
 	const serialSize = len("46396")
-	if serial, fraction, _ := strings.Cut(text, "."); len(serial) == serialSize && supply.AreDigits(serial) && supply.AreDigits(fraction) {
+	if serial, fraction, _ := strings.Cut(text, "."); len(serial) == serialSize && supply.AreDigits(serial) &&
+		supply.AreDigits(fraction) {
 		const unixEpochSerial, secondsPerDay = 25569, 86400
 		days, _ := strconv.Atoi(serial)
 		year, month, day := time.Unix(int64(days-unixEpochSerial)*secondsPerDay, 0).UTC().Date()

@@ -75,9 +75,11 @@ func (t *table) readDateCell(h *header, row *sheet.Row, index int, text string, 
 		date, form := parseDate(text[:min(len(text), maxCellSize)], c.role == expiryRole)
 		switch {
 		case form == yearlessDate && t.getDay() == 0:
-			return fmt.Errorf("the date %q has no year; write it in full, or name the sheet's day with the argument --for-day=YYYY-MM-DD", text)
+			return fmt.Errorf("the date %q has no year; write it in full, or name the sheet's day with the argument --for-day=YYYY-MM-DD",
+				text)
 		case form == yearlessDate:
-			_, err := t.askOrRefuse(fmt.Sprintf("Row %d has the date %q, without a year. Which year is meant?", row.Number, text), "Another year",
+			_, err := t.askOrRefuse(fmt.Sprintf("Row %d has the date %q, without a year. Which year is meant?", row.Number,
+				text), "Another year",
 				makeChoices("year", "nearest", "The one in which that date is nearest to the sheet's day")...)
 			if err != nil {
 				return err
@@ -150,7 +152,12 @@ func (t *table) hasTemplateAnswer(key, value string) bool {
 func (t *table) checkRowDates(r *record) (skipReason, error) {
 	d, kind := &t.dates, t.header.getKind()
 	hasDates := r.date[dayFirst] != 0 || t.header.indexes[dateRole] >= 0
-	if hasDates && (kind == receivedKind || kind == plainKind && t.options.IsDelivery) && t.getDay() != 0 {
+	isDelivery := kind == receivedKind || kind == plainKind && t.options.IsDelivery
+	// Stock that was counted on an earlier day is still stock, unless the sheet is a log of daily counts.
+	if hasDates && kind.isStock() && d.day != 0 && (r.date[dayFirst] != d.day || r.date[monthFirst] != d.day) {
+		t.mayUseAnswers = true
+	}
+	if hasDates && (isDelivery || kind.isStock() && t.options.Answers[logKey] == dayValue) && t.getDay() != 0 {
 		t.usedOptions.IsDelivery = t.usedOptions.IsDelivery || kind == plainKind
 		d.isLog = d.isLog || t.hasTemplateAnswer(logKey, dayValue)
 		if d.isLog && r.date[dayFirst] == 0 {
@@ -159,12 +166,13 @@ func (t *table) checkRowDates(r *record) (skipReason, error) {
 			return otherDayReason, nil
 		}
 		for order, date := range r.date {
-			if date != 0 && date != d.day {
+			if date != 0 && date != d.day && isDelivery {
 				d.otherDayRowNumbers[order] = cmp.Or(d.otherDayRowNumbers[order], r.rowNumber)
 			}
 		}
 	}
-	if r.expiry[dayFirst] != 0 && t.isExpired(r.expiry, dayFirst) && t.isExpired(r.expiry, monthFirst) && t.hasTemplateAnswer(expiredKey, skipValue) {
+	if r.expiry[dayFirst] != 0 && t.isExpired(r.expiry, dayFirst) && t.isExpired(r.expiry, monthFirst) &&
+		t.hasTemplateAnswer(expiredKey, skipValue) {
 		d.dropsExpired = true
 		return expiredReason, nil
 	}
@@ -182,7 +190,8 @@ func (d *dateChecker) addCountedRow(r *record) {
 			d.first[order], d.last[order] = min(cmp.Or(d.first[order], date), date), max(d.last[order], date)
 		}
 		expiry := r.expiry[order]
-		if expiry != 0 && (d.earliestExpiry[order] == 0 || expiry < d.earliestExpiry[order]) && !r.quantity.isZero() && !r.quantity.isNegative() {
+		if expiry != 0 && (d.earliestExpiry[order] == 0 || expiry < d.earliestExpiry[order]) && !r.quantity.isZero() &&
+			!r.quantity.isNegative() {
 			d.earliestExpiry[order], d.expiryRowNumbers[order] = expiry, r.rowNumber
 		}
 	}
@@ -215,12 +224,20 @@ func (t *table) checkDates() error {
 			return nil
 		}
 	}
-	if rowNumber := d.otherDayRowNumbers[order]; rowNumber != 0 || d.isLog {
-		text := fmt.Sprintf("The sheet is for %s, and has deliveries of other days. Which rows count?", t.options.Day)
-		if rowNumber != 0 {
-			text = fmt.Sprintf("The sheet is for %s, but the delivery in row %d is of another day. Which rows count?", t.options.Day, rowNumber)
+	for order, isExcluded := range d.isExcluded {
+		if isExcluded && d.ambiguous.rowNumber != 0 && t.options.Answers[orderKey] == orderValues[order] {
+			return fmt.Errorf("the answer about dates is %s, but the sheet has one that cannot be; write its dates like 2027-01-31",
+				orderValues[order])
 		}
-		t.ask(text, supply.Choice{Key: logKey, Value: dayValue, Text: "Only those of the sheet's day: it is a running log, which is sent each day"},
+	}
+	if rowNumber := d.otherDayRowNumbers[order]; rowNumber != 0 || d.isLog {
+		text := fmt.Sprintf("The sheet is for %s, and can have rows of other days. Which rows count?", t.options.Day)
+		if rowNumber != 0 {
+			text = fmt.Sprintf("The sheet is for %s, but the delivery in row %d is of another day. Which rows count?",
+				t.options.Day, rowNumber)
+		}
+		t.ask(text, supply.Choice{Key: logKey, Value: dayValue,
+			Text: "Only those of the sheet's day: it is a running log, which is sent each day"},
 			supply.Choice{Key: fileLogKey, Value: countValue, Text: "All rows of this file: no other sheet has reported them"})
 	}
 	if isExpiredOtherwise {
@@ -229,12 +246,14 @@ func (t *table) checkDates() error {
 	if isExpired = isExpired || isExpiredOtherwise; isExpired || d.dropsExpired {
 		text := "Some goods have passed their expiry date. Do they count?"
 		if isExpired {
-			text = fmt.Sprintf("The goods in row %d expired on %s. Do expired goods count?", d.expiryRowNumbers[order], formatDate(d.earliestExpiry[order]))
+			text = fmt.Sprintf("The goods in row %d expired on %s. Do expired goods count?", d.expiryRowNumbers[order],
+				formatDate(d.earliestExpiry[order]))
 		}
 		value := t.ask(text, supply.Choice{Key: expiredKey, Value: skipValue, Text: "No, leave out the rows that have expired"},
 			supply.Choice{Key: fileExpiredKey, Value: countValue, Text: "Yes, those in this file can still be used"})
 		if value == skipValue && isExpired {
-			return fmt.Errorf("row %d: its goods expired on %s, before the date of a later row; delete it", d.expiryRowNumbers[order], formatDate(d.earliestExpiry[order]))
+			return fmt.Errorf("row %d: its goods expired on %s, before the date of a later row; delete it",
+				d.expiryRowNumbers[order], formatDate(d.earliestExpiry[order]))
 		}
 	}
 	return nil
@@ -243,5 +262,6 @@ func (t *table) checkDates() error {
 // formatRange covers both orders if the sheet allows both.
 func (d *dateChecker) formatRange() (first, last, earliestExpiry string) {
 	a, b := d.listOrders()
-	return formatDate(min(d.first[a], d.first[b])), formatDate(max(d.last[a], d.last[b])), formatDate(min(d.earliestExpiry[a], d.earliestExpiry[b]))
+	return formatDate(min(d.first[a], d.first[b])), formatDate(max(d.last[a], d.last[b])), formatDate(min(d.earliestExpiry[a],
+		d.earliestExpiry[b]))
 }

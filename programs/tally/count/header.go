@@ -60,7 +60,8 @@ func parseHeader(row *sheet.Row) *header {
 		c.listed, c.unit = lookUpTitle(c.title)
 		// KoboToolbox writes the question "unit" of the group "stock" as stock/unit, but Price/unit is no unit.
 		group, name := cutGroup(c.title)
-		if c.listed.role == unknownRole && group != "" && (isFormExport || groupSizes[group] > 1) && !warningWords.hasWordOf(group) {
+		if c.listed.role == unknownRole && group != "" && (isFormExport || groupSizes[group] > 1) &&
+			!warningWords.hasWordOf(group) {
 			c.listed, c.unit = lookUpTitle(name)
 		}
 	}
@@ -161,7 +162,8 @@ func findHeader(rows sheet.Reader) (*header, error) {
 		}
 		if best != nil {
 			best.hasRows = true
-			if count := best.countListedRoles(); count == requiredRoleCount || count > 1 && slices.ContainsFunc(row.Cells, startsWithNumber) {
+			if count := best.countListedRoles(); count == requiredRoleCount ||
+				count > 1 && slices.ContainsFunc(row.Cells, startsWithNumber) {
 				break
 			}
 		}
@@ -172,13 +174,25 @@ func findHeader(rows sheet.Reader) (*header, error) {
 	return best, nil
 }
 
-// computeTemplate does not depend on the order of the columns, because an answer names its column by the title.
+// findLastTitle returns the index of the last column that has a title, or -1.
+func (h *header) findLastTitle() int {
+	index := len(h.columns) - 1
+	for index >= 0 && h.columns[index].title == "" {
+		index--
+	}
+	return index
+}
+
+// computeTemplate does not depend on the order of the titles, because an answer names its column by the title.
+// An untitled column is named by its number, and belongs to the template only if a title follows it.
 //
 //go:noinline
 func (h *header) computeTemplate() string {
 	var hash uint64
-	for _, c := range h.columns {
-		if c.title != "" {
+	for index, c := range h.columns[:h.findLastTitle()+1] {
+		if c.title == "" {
+			hash += combineHashes(^uint64(index))
+		} else {
 			hash += combineHashes(extendHash(0, supply.FoldName(c.title)))
 		}
 	}
@@ -198,7 +212,7 @@ func (h *header) describeColumn(index int) string {
 // extendColumns adds untitled columns for a row that is wider than the header.
 func (h *header) extendColumns(a *asker, count int) {
 	for len(h.columns) < count {
-		c := column{keyPart: "-" + strconv.Itoa(len(h.columns)+1)}
+		c := column{keyPart: "-" + strconv.Itoa(len(h.columns)+1), isOutsideTemplate: true}
 		c.applyAnswer(a)
 		if c.role != unknownRole && c.role < singleRoleCount {
 			c.raiseDoubt("It needs a title to be the " + roleNames[c.role] + ".")
@@ -210,19 +224,19 @@ func (h *header) extendColumns(a *asker, count int) {
 // resolveRoles gives each column its meaning, and raises a doubt about those that compete for a role.
 // hasTitleSite means that a title row names the site.
 func (h *header) resolveRoles(a *asker, hasTitleSite bool) {
-	keyCounts, hasUnlistedColumn := map[string]int{}, false
+	keyCounts, hasUnlistedColumn, lastTitleIndex := map[string]int{}, false, h.findLastTitle()
 	for index := range h.columns {
 		c := &h.columns[index]
 		c.keyPart = makeKeyPart(c.title)
 		keyCounts[c.keyPart]++
 		if c.title == "" {
-			c.keyPart = "-" + strconv.Itoa(index+1)
+			c.keyPart, c.isOutsideTemplate = "-"+strconv.Itoa(index+1), index > lastTitleIndex
 		} else if count := keyCounts[c.keyPart]; count > 1 {
 			c.keyPart += "-" + strconv.Itoa(count)
 		}
 		c.applyAnswer(a)
 		hasUnlistedColumn = hasUnlistedColumn || c.listed.role == unknownRole && c.title != ""
-		a.mayUseAnswers = a.mayUseAnswers || hasUnlistedColumn || c.role == statusRole
+		a.mayUseAnswers = a.mayUseAnswers || c.listed.role == unknownRole && !c.isOutsideTemplate || c.role == statusRole
 	}
 	h.resolveStockCard()
 	targetRole := unknownRole
@@ -244,7 +258,8 @@ func (h *header) resolveRoles(a *asker, hasTitleSite bool) {
 	for target := siteRole; target < singleRoleCount; target++ {
 		h.indexes[target] = h.chooseColumn(target)
 	}
-	if index := slices.IndexFunc(h.columns, func(c column) bool { return c.role == timeRole }); index >= 0 && h.indexes[dateRole] < 0 {
+	if index := slices.IndexFunc(h.columns, func(c column) bool { return c.role == timeRole }); index >= 0 &&
+		h.indexes[dateRole] < 0 {
 		h.indexes[dateRole], h.columns[index].role = index, dateRole
 	}
 }
@@ -257,7 +272,8 @@ func (h *header) chooseColumn(target role) int {
 	}
 	for index := range h.columns {
 		if c := &h.columns[index]; c.role == target && index != chosen {
-			c.raiseDoubt(fmt.Sprintf("Only one column can be the %s, and %s may be it.", roleNames[target], h.describeColumn(chosen)))
+			c.raiseDoubt(fmt.Sprintf("Only one column can be the %s, and %s may be it.", roleNames[target],
+				h.describeColumn(chosen)))
 			if c.isAnswered {
 				h.columns[chosen].doubt = fmt.Sprintf("Only one column can be the %s.", roleNames[target])
 			}
@@ -310,7 +326,8 @@ func checkDisplay(row *sheet.Row) error {
 	}
 	for index := range row.Cells {
 		// A table style can put white titles on a dark background.
-		if anomalies := row.GetProperties(index).Anomalies & (sheet.StruckOut | sheet.ReformattedText); anomalies != 0 && row.GetText(index) != "" {
+		if anomalies := row.GetProperties(index).Anomalies & (sheet.StruckOut | sheet.ReformattedText); anomalies != 0 &&
+			row.GetText(index) != "" {
 			return fmt.Errorf("the title of column %d %s", index+1, anomalies.Describe())
 		}
 	}

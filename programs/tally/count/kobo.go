@@ -97,7 +97,8 @@ func (t *table) readSubmissions(parent worksheet) error {
 }
 
 func (t *table) readSubmission(h *header, row *sheet.Row) (site *term, details submissionDetails, err error) {
-	r := record{rowNumber: row.Number, name: supply.Name{Site: readName(row, h.indexes[siteRole]), Unit: row.GetText(h.indexes[unitRole])}}
+	r := record{rowNumber: row.Number, name: supply.Name{Site: readName(row, h.indexes[siteRole]),
+		Unit: row.GetText(h.indexes[unitRole])}}
 	r.quantity.values = quantities{1, 1} // the quantities are in the repeat group
 	r.applyOtherChoices(h, row)
 	if err := checkNameCells(h, row); err != nil {

@@ -145,7 +145,8 @@ func (s wordSet) hasCell(text string) bool {
 		return len(text) <= maxCellSize && s()[foldWord(text)]
 	}
 	// No entry starts with a digit. The key is on the stack, because this runs for most cells that are not numbers.
-	return text != "" && len(text) <= maxASCIISize && text[0]-'0' > 9 && s()[string(supply.AppendFoldedName(make([]byte, 0, maxASCIISize), text))]
+	return text != "" && len(text) <= maxASCIISize && text[0]-'0' > 9 &&
+		s()[string(supply.AppendFoldedName(make([]byte, 0, maxASCIISize), text))]
 }
 
 // hasWordOf reports whether any word of text is listed.
@@ -165,7 +166,8 @@ func foldWord(text string) string {
 		return folded
 	}
 	return strings.Map(func(character rune) rune {
-		if character >= 0x300 && character <= 0x36f || character >= 0x64b && character <= 0x65f { // other scripts write vowels as marks
+		if character >= 0x300 && character <= 0x36f || character >= 0x64b &&
+			character <= 0x65f { // other scripts write vowels as marks
 			return -1
 		}
 		return character
@@ -224,7 +226,8 @@ func isListed(word, list string) bool {
 //
 //go:noinline
 func isBlank(text string) bool {
-	return text == "" || text == "-" || text == "--" || text == "–" || text == "—" || len(text) <= len("none.") && text[0]|0x20 == 'n' && blankCells.hasCell(text)
+	return text == "" || text == "-" || text == "--" || text == "–" || text == "—" ||
+		len(text) <= len("none.") && text[0]|0x20 == 'n' && blankCells.hasCell(text)
 }
 
 // findUnit returns the one word of text that is a listed unit, or "".

@@ -30,7 +30,7 @@ const (
 
 var skipReasonNames = [skipReasonCount]string{
 	"", "the title", "a repeated header", "the sheet's own totals", "a heading", "a signature or date", "a row without an item",
-	"an item without a quantity", "what a person has said does not count", "a repeated entry", "the deliveries of other days", "expired goods",
+	"an item without a quantity", "what a person has said does not count", "a repeated entry", "the entries of other days", "expired goods",
 }
 
 const (
@@ -61,7 +61,8 @@ func (o *omissionList) addRow(reason skipReason, row *sheet.Row) {
 }
 
 func (o *omissionList) addLine(format string, arguments ...any) {
-	if line := supply.Omission(fmt.Sprintf(format, arguments...)); len(o.lines) < maxOmissionCount && !slices.Contains(o.lines, line) {
+	if line := supply.Omission(fmt.Sprintf(format, arguments...)); len(o.lines) < maxOmissionCount &&
+		!slices.Contains(o.lines, line) {
 		o.lines = append(o.lines, line)
 	}
 }

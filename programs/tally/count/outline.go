@@ -164,7 +164,10 @@ func (t *table) askAboutTitle(title title) (unit string, err error) {
 	if unit == "" && len(words) > 0 { // a title with a unit is needed before the sites are known
 		for _, site := range t.sums.sites.terms[:min(len(t.sums.sites.terms), maxTitleCount)] {
 			if site.isCounted && strings.Contains(foldWord(title.text), foldWord(site.spelling)) {
-				words = slices.DeleteFunc(words, func(word string) bool { return slices.Contains(splitWords(supply.FoldText(site.spelling)), word) })
+				words = slices.DeleteFunc(words, func(word string) bool {
+					return slices.Contains(splitWords(supply.FoldText(site.spelling)),
+						word)
+				})
 			}
 		}
 	}
@@ -195,7 +198,8 @@ func (t *table) classifyRow(row *sheet.Row, r *record) (skipReason, error) {
 		}
 	}
 	if number := t.outline.signatureRowNumber; number != 0 {
-		return noReason, fmt.Errorf("it follows the signature or date in row %d, and may belong to another count; delete either row", number)
+		return noReason, fmt.Errorf("it follows the signature or date in row %d, and may belong to another count; delete either row",
+			number)
 	}
 	return noReason, nil
 }
@@ -207,7 +211,8 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 	for index := range row.Cells {
 		text := row.GetText(index)
 		// A merged site extends into the row, and a form can have line numbers and formulas in rows that nobody has filled.
-		isPrefilled := index < len(h.columns) && h.columns[index].role > itemRole && parseQuantity(text).isNumber() && r.name.Item == ""
+		isPrefilled := index < len(h.columns) && h.columns[index].role > itemRole && parseQuantity(text).isNumber() &&
+			r.name.Item == ""
 		if word, _ := cutWord(text); word != "" && !row.GetProperties(index).IsMerged && !isPrefilled {
 			texts = append(texts, text)
 		}
@@ -218,7 +223,8 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 	case len(texts) > 0 && hasLabel(texts[0]) && !warningWords.hasWordOf(strings.Join(texts, " ")):
 		o.signatureRowNumber = row.Number
 		return signatureReason, nil
-	case r.name.Item != "" && (len(texts) > 1 || r.quantityText != "" || h.indexes[siteRole] != 0 && r.name.Site != ""), len(texts) == 0:
+	case r.name.Item != "" && (len(texts) > 1 || r.quantityText != "" || h.indexes[siteRole] != 0 && r.name.Site != ""),
+		len(texts) == 0:
 		return noReason, nil
 	case r.quantityText != "" && !r.quantity.isNumber() && len(texts) > 1:
 		return noReason, nil
@@ -230,7 +236,8 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 		return headingReason, nil
 	}
 	// "Food" among the items may be one whose quantity is missing.
-	if mayBeItem := r.name.Item != "" && !strings.Contains(text, " ") && text != strings.ToUpper(text); categories.hasCell(text) && !mayBeItem {
+	if mayBeItem := r.name.Item != "" && !strings.Contains(text, " ") &&
+		text != strings.ToUpper(text); categories.hasCell(text) && !mayBeItem {
 		return headingReason, nil
 	}
 	if len(text) > 2*maxCellSize {
@@ -246,13 +253,15 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 	return headingReason, err
 }
 
-// fillSite gives a row without a site that of a title or a heading, or that of the row directly above in a sheet that writes each site once.
+// fillSite gives a row without a site that of a title or a heading, or that of the row
+// directly above in a sheet that writes each site once.
 func (o *outline) fillSite(r *record) error {
 	switch {
 	case r.name.Site == "" && o.site != "":
 		r.name.Site = o.site
 	case r.name.Site == o.lastSite && o.firstInheritedRowNumber != 0:
-		return fmt.Errorf("it repeats the site %.60q, but row %d has none; write the site in every row", o.lastSite, o.firstInheritedRowNumber)
+		return fmt.Errorf("it repeats the site %.60q, but row %d has none; write the site in every row", o.lastSite,
+			o.firstInheritedRowNumber)
 	case r.name.Site != "":
 		o.lastSite = r.name.Site
 		o.writtenCount++

@@ -51,7 +51,8 @@ func (a *asker) getAnswer(key string) string {
 func (a *asker) ask(text string, choices ...supply.Choice) string {
 	chosenIndex := -1
 	for index, choice := range choices {
-		if a.options.Answers[choice.Key] == choice.Value && (chosenIndex < 0 || strings.HasPrefix(choice.Key, supply.FileKeyPrefix)) {
+		if a.options.Answers[choice.Key] == choice.Value &&
+			(chosenIndex < 0 || strings.HasPrefix(choice.Key, supply.FileKeyPrefix)) {
 			chosenIndex = index
 		}
 	}
@@ -88,12 +89,18 @@ func (a *asker) addQuestion(question supply.Question) {
 // listQuestions omits the open questions about rows while a column is unknown, because its role can settle them.
 func (a *asker) listQuestions() []supply.Question {
 	isAboutColumn := func(question supply.Question) bool {
-		return strings.HasPrefix(question.Choices[0].Key, columnKeyPrefix)
+		return strings.HasPrefix(strings.TrimPrefix(question.Choices[0].Key, supply.FileKeyPrefix), columnKeyPrefix)
 	}
-	if !slices.ContainsFunc(a.questions, func(question supply.Question) bool { return question.IsOpen() && isAboutColumn(question) }) {
+	if !slices.ContainsFunc(a.questions, func(question supply.Question) bool {
+		return question.IsOpen() &&
+			isAboutColumn(question)
+	}) {
 		return a.questions
 	}
-	return slices.DeleteFunc(a.questions, func(question supply.Question) bool { return question.IsOpen() && !isAboutColumn(question) })
+	return slices.DeleteFunc(a.questions, func(question supply.Question) bool {
+		return question.IsOpen() &&
+			!isAboutColumn(question)
+	})
 }
 
 // makeChoices takes a value and a text for each choice.
@@ -106,7 +113,8 @@ func makeChoices(key string, valuesAndTexts ...string) (choices []supply.Choice)
 	return choices
 }
 
-// makeKeyPart is equal for the spellings that supply.FoldName merges. It has only letters, digits and a hyphen, which a shell leaves alone.
+// makeKeyPart is equal for the spellings that supply.FoldName merges. It has only letters,
+// digits and a hyphen, which a shell leaves alone.
 func makeKeyPart(text string) string {
 	folded := supply.FoldName(text)
 	if folded == "" {

@@ -45,7 +45,8 @@ type rowDetails struct {
 
 func readRecord(h *header, row *sheet.Row) record {
 	r := record{rowNumber: row.Number, quantityText: row.GetText(h.indexes[quantityRole])}
-	r.name = supply.Name{Site: readName(row, h.indexes[siteRole]), Item: readName(row, h.indexes[itemRole]), Unit: row.GetText(h.indexes[unitRole])}
+	r.name = supply.Name{Site: readName(row, h.indexes[siteRole]), Item: readName(row, h.indexes[itemRole]),
+		Unit: row.GetText(h.indexes[unitRole])}
 	r.quantity = readQuantity(row, h.indexes[quantityRole], r.quantityText)
 	return r
 }
@@ -55,7 +56,8 @@ func readQuantity(row *sheet.Row, index int, text string) (quantity writtenQuant
 	if properties := row.GetProperties(index); properties.IsNumber {
 		quantity = parseStoredNumber(text)
 		quantity.unit = properties.Format.GetDisplay(text).Label
-	} else if text != "" && len(text) <= maxCellSize && (text == row.Cells[index] || !strings.Contains(strings.TrimSpace(row.Cells[index]), "\n")) {
+	} else if text != "" && len(text) <= maxCellSize &&
+		(text == row.Cells[index] || !strings.Contains(strings.TrimSpace(row.Cells[index]), "\n")) {
 		// Two lines, 5 and 600, are not the grouped number 5 600.
 		quantity = parseQuantity(text)
 	}
@@ -149,7 +151,8 @@ func checkNameDisplay(text string, properties sheet.CellProperties) error {
 		return err
 	}
 	if properties.IsNumber && properties.Format.GetDisplay(text) != (sheet.Display{}) {
-		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again", text)
+		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again",
+			text)
 	}
 	return nil
 }
@@ -178,12 +181,14 @@ func (r *record) checkQuantity(h *header, row *sheet.Row) error {
 	case properties.IsMerged:
 		return errors.New("the quantity is merged with the row above; give each row its own")
 	case display.Problem != "":
-		return fmt.Errorf("the quantity %s %s; set the number format to General, and check the number", r.quantityText, display.Problem)
+		return fmt.Errorf("the quantity %s %s; set the number format to General, and check the number", r.quantityText,
+			display.Problem)
 	case display.Label != "" && !isListedUnit(display.Label):
 		return fmt.Errorf("the quantity %s is displayed with %.40q, which is no known unit; set the number format to General, and put units in a column \"unit\"",
 			r.quantityText, display.Label)
 	case !r.quantity.isNumber():
-		return fmt.Errorf("the quantity %.60q is not an exact number of at most %d digits; a unit goes in the column \"unit\"", r.quantityText, supply.IntegerDigits)
+		return fmt.Errorf("the quantity %.60q is not an exact number of at most %d digits; a unit goes in the column \"unit\"",
+			r.quantityText, supply.IntegerDigits)
 	case r.quantity.isNegative() && h.getKind().isStock():
 		return fmt.Errorf("the stock %q is negative; write the amount that is on hand", r.quantityText)
 	}
@@ -198,7 +203,8 @@ func isListedUnit(text string) bool {
 
 // resolveUnit returns the unit from the unit column, the quantity's cell and its title, which must agree, or else from a title row.
 func (t *table) resolveUnit(r *record) (unit *term, err error) {
-	for _, text := range [...]string{r.name.Unit, r.inheritedUnit, r.quantity.unit, t.header.columns[t.header.indexes[quantityRole]].unit} {
+	for _, text := range [...]string{r.name.Unit, r.inheritedUnit, r.quantity.unit,
+		t.header.columns[t.header.indexes[quantityRole]].unit} {
 		if text == "" {
 			continue
 		}
@@ -231,7 +237,8 @@ func (t *table) askAboutUnit(unit *term, rowNumber int) (*term, error) {
 	const ownValue, noneValue = "own", "none"
 	value, err := t.askOrRefuse(fmt.Sprintf("Row %d has the unit %.60q. Which unit is that?", rowNumber, unit.spelling),
 		"It multiplies the quantity, as \"thousands\" does",
-		makeChoices("unit:"+makeKeyPart(unit.spelling), ownValue, "A unit of its own, with its own totals", "kg", "Kilograms", "t", "Tonnes",
+		makeChoices("unit:"+makeKeyPart(unit.spelling), ownValue, "A unit of its own, with its own totals", "kg", "Kilograms",
+			"t", "Tonnes",
 			"l", "Litres", "pcs", "Pieces", "bags", "Bags", "boxes", "Boxes", "cartons", "Cartons", noneValue, "It is no unit")...)
 	switch {
 	case err != nil:

@@ -22,7 +22,8 @@ type rowHistory struct {
 	// occasionHash covers the first row's date and header.
 	occasionHash   uint32
 	firstRowNumber int32
-	// recountRowNumber is the first row that may count the same goods again. sumRowNumber is the last row, if it equals those before it.
+	// recountRowNumber is the first row that may count the same goods again. sumRowNumber
+	// is the last row, if it equals those before it.
 	recountRowNumber, sumRowNumber int32
 	// isLedger means that a row is negative. No count is, so the rows are movements.
 	isLedger, hasSecondRow bool
@@ -68,31 +69,36 @@ func (t *table) checkRepeat(r *record, target *group) (isSkipped bool, err error
 			lotHash += hash
 		}
 	}
-	hash = combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]), hash, r.key.packIndexes())
+	hash = combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]), hash,
+		r.key.packIndexes())
 	occasionHash := uint32(combineHashes(dateHash, uint64(t.sectionCount)))
-	var earlierRowNumber int32
+	var earlierRowNumber, submittedRowNumber int32
 	if r.submissionHash != 0 {
-		earlierRowNumber, err = t.repeats.addIdentifier(combineHashes(r.submissionHash), r.rowNumber)
+		submittedRowNumber, err = t.repeats.addIdentifier(combineHashes(r.submissionHash), r.rowNumber)
 	}
-	if history.firstRowNumber == 0 {
-		*history = rowHistory{
-			firstHash: hash, firstLotHash: lotHash, occasionHash: occasionHash, firstRowNumber: int32(r.rowNumber), isLedger: r.quantity.isNegative(),
-		}
-		if earlierRowNumber != 0 { // an edited submission, of which tally cannot know the valid version
-			err = fmt.Errorf("it has the _uuid of row %d, and other content; delete the one that no longer applies", earlierRowNumber)
-		}
-		return false, err
-	}
-	if earlierRowNumber == 0 && !r.quantity.isZero() {
+	isFirst := history.firstRowNumber == 0
+	if !isFirst && (!r.quantity.isZero() || r.submissionHash != 0) {
 		if earlierRowNumber = history.firstRowNumber; hash != history.firstHash {
 			earlierRowNumber = t.repeats.rows.addRow(hash, r.rowNumber)
 		}
 	}
-	if err != nil || earlierRowNumber != 0 {
-		return err == nil && t.addRepeat(r.rowNumber, earlierRowNumber), err
+	switch {
+	case err != nil:
+		return false, err
+	case earlierRowNumber != 0:
+		return t.addRepeat(r.rowNumber, earlierRowNumber), nil
+	case submittedRowNumber != 0: // an edited submission, of which tally cannot know the valid version
+		return false, fmt.Errorf("it has the _uuid of row %d, and other content; delete the one that no longer applies",
+			submittedRowNumber)
+	case isFirst:
+		*history = rowHistory{
+			firstHash: hash, firstLotHash: lotHash, occasionHash: occasionHash, firstRowNumber: int32(r.rowNumber), isLedger: r.quantity.isNegative(),
+		}
+		return false, nil
 	}
 	history.isLedger, history.sumRowNumber = history.isLedger || r.quantity.isNegative(), 0
-	if history.hasSecondRow && !r.quantity.isZero() && r.quantity.equals(target.totals) && dateHash|r.lotHash == 0 && r.reference == "" {
+	if history.hasSecondRow && !r.quantity.isZero() && r.quantity.equals(target.totals) && dateHash|r.lotHash == 0 &&
+		r.reference == "" {
 		history.sumRowNumber = int32(r.rowNumber)
 	}
 	history.hasSecondRow = true
@@ -135,7 +141,8 @@ func (t *table) checkRepeats() error {
 			rowNumber = cmp.Or(history.recountRowNumber, rowNumber)
 		}
 		// A recount can be in another unit.
-		if previous := t.sums.groups[max(0, index-1)]; rowNumber == 0 && t.hasStock && previous.site == target.site && previous.item == target.item &&
+		if previous := t.sums.groups[max(0, index-1)]; rowNumber == 0 && t.hasStock && previous.site == target.site &&
+			previous.item == target.item &&
 			!history.isLedger && !previous.history.isLedger && previous.history.occasionHash != history.occasionHash {
 			rowNumber, firstRowNumber = history.firstRowNumber, previous.history.firstRowNumber
 		}
@@ -144,14 +151,21 @@ func (t *table) checkRepeats() error {
 		}
 		count++
 		if count <= maxExampleCount {
-			examples += fmt.Sprintf(", %.40q at %.40q in rows %d and %d", target.item.spelling, target.site.spelling, firstRowNumber, rowNumber)
+			examples += fmt.Sprintf(", %.40q at %.40q in rows %d and %d", target.item.spelling, target.site.spelling,
+				firstRowNumber, rowNumber)
 		}
 	}
 	if count == 0 {
 		return nil
 	}
-	_, err := t.askOrRefuse(fmt.Sprintf("Some items have several rows (%d in all): %s. Do those rows add up?", count, examples[len(", "):]),
+	choices := makeChoices(supply.FileKeyPrefix+"rows", addValue, "Yes, they are separate goods")
+	if t.kind == supply.KindStock && t.dates.first != t.dates.last && t.dates.day != 0 && t.options.Answers[logKey] == "" {
+		choices = append(choices, makeChoices(logKey, dayValue,
+			"No, it is a running log: only the rows of the sheet's day count")...)
+	}
+	_, err := t.askOrRefuse(fmt.Sprintf("Some items have several rows (%d in all): %s. Do those rows add up?", count,
+		examples[len(", "):]),
 		"No, one is a recount or the total of the others",
-		makeChoices(supply.FileKeyPrefix+"rows", addValue, "Yes, they are separate goods")...)
+		choices...)
 	return err
 }

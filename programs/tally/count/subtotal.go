@@ -12,6 +12,8 @@ import (
 type sumEvidence struct {
 	// groupCount counts its groups that are not 0, and ownItemCount those whose item no other site has.
 	groupCount, ownItemCount int32
+	// largestCount counts the groups that are the first or last of several sites' groups of an item, and their largest.
+	largestCount int32
 	// sumCount groups equal a sum of several sites, and copyCount equal the only site above them.
 	sumCount, copyCount int32
 	firstRowNumber      int32
@@ -62,7 +64,8 @@ func scoreNearSum(target *group, parts []*group, mark decimalMark, gaps rowGaps)
 	return int32(score)
 }
 
-// countSummedParts returns how many parts add up to quantity, if the others are leading, trailing or a single one, as after an insertion.
+// countSummedParts returns how many parts add up to quantity, if the others are leading,
+// trailing or a single one, as after an insertion.
 func countSummedParts(quantity, sum supply.Quantity, parts []*group, mark decimalMark) int {
 	var precedingSum supply.Quantity
 	for index, part := range parts {
@@ -81,8 +84,7 @@ func countSummedParts(quantity, sum supply.Quantity, parts []*group, mark decima
 
 // askAboutUnlabelledTotals asks about each site whose quantities are sums of other sites' quantities, whatever its name.
 func (t *table) askAboutUnlabelledTotals() {
-	const minSiteCount = 3
-	if len(t.sums.sites.terms) < minSiteCount {
+	if len(t.sums.sites.terms) < 2 {
 		return
 	}
 	groups := t.sums.listGroupsByItem()
@@ -99,13 +101,16 @@ func (t *table) askAboutUnlabelledTotals() {
 		}
 	}
 	for index, e := range evidence {
+		// A site that a person has called a total stays one, however wrong its sums are.
+		t.mayUseAnswers = t.mayUseAnswers || e.largestCount > 0 && 2*e.largestCount >= e.groupCount-e.ownItemCount
 		// One match among several items is chance, and one mismatch among several a slip.
 		matchCount := e.sumCount + e.nearCount + e.copyCount
 		isTotal := e.sumCount > 0 && matchCount == e.groupCount || e.sumCount > 1 && 2*e.sumCount > e.groupCount ||
 			e.nearScore >= minNearScore && matchCount+min(matchCount, e.ownItemCount) == e.groupCount
 		if site := t.sums.sites.terms[index]; isTotal && !site.isAsked {
 			t.askAboutName(site, siteRole,
-				fmt.Sprintf("In row %d, the quantity of %.60q is the sum of other sites, or nearly so.", e.firstRowNumber, site.spelling))
+				fmt.Sprintf("In row %d, the quantity of %.60q is the sum of other sites, or nearly so.", e.firstRowNumber,
+					site.spelling))
 		}
 	}
 }
@@ -116,18 +121,22 @@ func addSumEvidence(evidence []sumEvidence, groups []*group, mark decimalMark, g
 	if len(groups) == 1 {
 		evidence[groups[0].site.index].ownItemCount++
 	}
-	var total, precedingTotal supply.Quantity
+	var total, precedingTotal, largest supply.Quantity
 	isFirstASum := false
 	for index, current := range groups {
-		total += current.totals[mark]
+		total, largest = total+current.totals[mark], max(largest, current.totals[mark])
 		isFirstASum = isFirstASum || index > 1 && total == 2*groups[0].totals[mark]
 	}
 	for index, current := range groups {
 		quantity := current.totals[mark]
+		if quantity == largest && len(groups) > 1 && (index == 0 || index == len(groups)-1) {
+			evidence[current.site.index].largestCount++
+		}
 		isSum := index > 1 && quantity == precedingTotal || index == 0 && isFirstASum || len(groups) > 2 && 2*quantity == total
 		isCopy := index < 2 && len(groups) > 1 && quantity == groups[1-index].totals[mark]
 		// After a district of one site and its total, the next district starts at the third row.
-		isSum = isSum || index > 3 && groups[0].totals[mark] == groups[1].totals[mark] && quantity == precedingTotal-2*groups[0].totals[mark]
+		isSum = isSum || index > 3 && groups[0].totals[mark] == groups[1].totals[mark] &&
+			quantity == precedingTotal-2*groups[0].totals[mark]
 		precedingTotal += quantity
 		var nearScore int32
 		if index == len(groups)-1 {

@@ -96,7 +96,8 @@ func (t *table) checkSheet() (err error) {
 		return errors.New("every row is marked as a total of other rows; write each row's site and item without such a word")
 	}
 	if len(t.sums.groups) == 0 && t.omissions.rowCounts[otherDayReason] > 0 {
-		return fmt.Errorf("no row is dated %s, and only the rows of the sheet's day count in a running log; send it for the day of its rows", t.options.Day)
+		return fmt.Errorf("no row is dated %s, and only the rows of the sheet's day count in a running log; send it for the day of its rows",
+			t.options.Day)
 	}
 	t.repeats.rows, t.areas, t.submissions, t.sums.groupsByTerms = rowSet{}, nil, nil, nil
 	if len(t.sums.groups) > maxGroupCount/4 {
@@ -210,7 +211,8 @@ func (t *table) replaceHeader(row *sheet.Row) (isHeader bool, err error) {
 		next = h.addHashtags(row)
 	}
 	hasSite := t.outline.site != "" || t.submissions != nil
-	isComplete := next.countListedRoles() == requiredRoleCount || hasSite && next.hasListedRole(itemRole) && next.hasListedRole(quantityRole)
+	isComplete := next.countListedRoles() == requiredRoleCount ||
+		hasSite && next.hasListedRole(itemRole) && next.hasListedRole(quantityRole)
 	if !isComplete && !next.hasHashtags && next.computeTemplate() != h.computeTemplate() {
 		return false, nil
 	}
@@ -243,7 +245,8 @@ func (t *table) addUpperHeader(upper, lower *header) {
 		c := &lower.columns[index]
 		if index < len(upper.columns) && upper.columns[index].title != "" {
 			above := &upper.columns[index]
-			if kind = above.listed.kind; above.title != c.title && (above.listed.role == unknownRole || above.unit != "" || kind > receivedKind) {
+			if kind = above.listed.kind; above.title != c.title &&
+				(above.listed.role == unknownRole || above.unit != "" || kind > receivedKind) {
 				t.outline.addTitle(fmt.Sprintf("Row %d", upper.rowNumber), above.title)
 			}
 		}
@@ -335,7 +338,8 @@ func (t *table) countRecord(row *sheet.Row, r *record) error {
 }
 
 func (t *table) askAboutBlankQuantity(r *record) error {
-	_, err := t.askOrRefuse(fmt.Sprintf("In row %d, the quantity is empty for %.40q. What does an empty quantity mean?", r.rowNumber, r.name.Item),
+	_, err := t.askOrRefuse(fmt.Sprintf("In row %d, the quantity is empty for %.40q. What does an empty quantity mean?",
+		r.rowNumber, r.name.Item),
 		"It was forgotten", makeChoices("blank", skipValue, "There is nothing to count: leave out such rows")...)
 	return err
 }
@@ -357,7 +361,8 @@ func (t *table) addFormulas(row *sheet.Row) {
 }
 
 func (t *table) makeReport() supply.Report {
-	report := supply.Report{Kind: t.kind, Day: t.usedOptions.Day, References: t.references.listReferences(), Omissions: t.omissions.listOmissions()}
+	report := supply.Report{Kind: t.kind, Day: t.usedOptions.Day, References: t.references.listReferences(),
+		Omissions: t.omissions.listOmissions()}
 	report.FirstDate, report.LastDate, report.EarliestExpiry = t.dates.formatRange()
 	if arguments := (supply.Options{Answers: t.usedOptions.Answers}).FormatArguments(); len(arguments) > 0 {
 		_, answers, _ := strings.Cut(arguments[0], "=")

@@ -33,7 +33,8 @@ func (t *table) isDoubtfulName(text string, target role) bool {
 	// "- wet" and "of which wet" are a part of the row above, and "Rice (wet)" is not for use. "Wet wipes" is an item.
 	second, _ := cutWord(rest)
 	qualifierIndex := max(strings.LastIndexAny(text, "(,"), strings.LastIndex(text, " - "))
-	return sumWords.hasCell(first) && (second == "" || isListedUnit(rest)) || second == "" && (otherCells.hasCell(text) || warningWords.hasCell(text)) ||
+	return sumWords.hasCell(first) && (second == "" || isListedUnit(rest)) ||
+		second == "" && (otherCells.hasCell(text) || warningWords.hasCell(text)) ||
 		strings.HasPrefix(text, "- ") || qualifierIndex >= 0 && warningWords.hasWordOf(text[qualifierIndex:]) ||
 		second != "" && (partWords.hasCell(first) || strings.EqualFold(first, "of") && strings.EqualFold(second, "which"))
 }
@@ -63,7 +64,8 @@ func (t *table) classifyName(text string, target role) (class nameClass, subject
 		return totalLabel, nil
 	}
 	folded := supply.FoldName(otherWords)
-	if subject = cmp.Or(t.sums.sites.byFolded[folded], t.sums.items.byFolded[folded]); hasTotalWord && subject != nil && subject.isCounted {
+	if subject = cmp.Or(t.sums.sites.byFolded[folded], t.sums.items.byFolded[folded]); hasTotalWord && subject != nil &&
+		subject.isCounted {
 		return totalLabel, subject
 	}
 	return class, nil
@@ -91,7 +93,8 @@ func (t *table) isTotalRow(row *sheet.Row, r *record) bool {
 	}
 	for index, cell := range row.Cells {
 		// In a whole row, a label in any other column than the first raises that column's question.
-		if cell != "" && (index == 0 || r.name.Item == "") && index != h.indexes[siteRole] && index != h.indexes[itemRole] && !startsWithNumber(cell) {
+		if cell != "" && (index == 0 || r.name.Item == "") && index != h.indexes[siteRole] && index != h.indexes[itemRole] &&
+			!startsWithNumber(cell) {
 			if class, _ := t.classifyName(cell[:min(len(cell), maxCellSize)], itemRole); class == totalLabel {
 				label = fmt.Sprintf("%.40q", sheet.CleanText(cell))
 			}
@@ -109,7 +112,8 @@ func (t *table) isTotalRow(row *sheet.Row, r *record) bool {
 	for _, candidate := range candidates {
 		isSum = isSum || candidate != nil && candidate.isCounted && candidate.hasSum(&r.quantity)
 	}
-	isTotal := hasLabel && (r.name.Item == "" || r.name.Site == "" && (isItemLabel || isSum)) || isSum && (isSiteLabel || isItemLabel) || isSiteLabel && isItemLabel
+	isTotal := hasLabel && (r.name.Item == "" || r.name.Site == "" && (isItemLabel || isSum)) ||
+		isSum && (isSiteLabel || isItemLabel) || isSiteLabel && isItemLabel
 	if !isTotal && !isSiteLabel && !isItemLabel && (hasLabel || isSum) {
 		text := fmt.Sprintf("Row %d, with %.40q, has %s. Is it a total of other rows?", row.Number, r.name.Item, label)
 		key := "row:" + makeKeyPart(r.name.Site+" "+r.name.Item+" "+label)
@@ -120,6 +124,8 @@ func (t *table) isTotalRow(row *sheet.Row, r *record) bool {
 		}
 		isTotal = t.ask(text, choices...) == skipValue
 	}
+	// A person may have said that the label is a name.
+	t.mayUseAnswers = t.mayUseAnswers || isTotal && r.name.Site != "" && r.name.Item != ""
 	for _, candidate := range candidates {
 		if isTotal && candidate != nil {
 			candidate.subtotal = quantities{}

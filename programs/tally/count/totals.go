@@ -190,7 +190,8 @@ func sortByTerm(groups []*group, index *termIndex, getTerm func(*group) *term) [
 
 // listGroupsByItem keeps the order of a.groups within each item and unit.
 func (a *accumulator) listGroupsByItem() []*group {
-	return sortByTerm(sortByTerm(a.groups, &a.units, func(g *group) *term { return g.unit }), &a.items, func(g *group) *term { return g.item })
+	return sortByTerm(sortByTerm(a.groups, &a.units, func(g *group) *term { return g.unit }), &a.items,
+		func(g *group) *term { return g.item })
 }
 
 // sortGroups orders the groups by their folded site, item and unit.
@@ -212,7 +213,7 @@ func (a *accumulator) sortGroups() {
 func (r *Result) WriteTotals(output io.Writer) error {
 	const chunkSize = 16 << 10
 	var written uint64
-	chunk := []byte(supply.OutputHeader)
+	chunk := append(make([]byte, 0, min(chunkSize+4*maxCellSize, 64*len(r.sums.groups))), supply.OutputHeader...)
 	for _, target := range r.sums.groups {
 		if len(chunk) > chunkSize {
 			if _, err := output.Write(chunk); err != nil {

@@ -93,7 +93,8 @@ func listCandidates(worksheets []worksheet) []worksheet {
 		func(w worksheet) bool { return w.header.findColumn("_parent_index") >= 0 },
 		func(w worksheet) bool { return w.header.hasRows && w.header.textCount > 1 && !w.IsHidden },
 	} {
-		if candidates := slices.DeleteFunc(slices.Clone(worksheets), func(w worksheet) bool { return !isCandidate(w) }); len(candidates) > 0 {
+		if candidates := slices.DeleteFunc(slices.Clone(worksheets),
+			func(w worksheet) bool { return !isCandidate(w) }); len(candidates) > 0 {
 			return candidates
 		}
 	}
@@ -115,7 +116,8 @@ func (t *table) chooseWorksheet(candidates []worksheet) (counted worksheet, isCh
 		key := fmt.Sprintf("worksheets:%08x", uint32(extendHash(0, allNames)))
 		choices = append(choices, makeChoices(key, strconv.Itoa(index+1), "Only "+name)...)
 	}
-	value, err := t.askOrRefuse(fmt.Sprintf("The worksheets %.600s may have quantities, and one may repeat another. Which one counts?", allNames),
+	value, err := t.askOrRefuse(fmt.Sprintf("The worksheets %.600s may have quantities, and one may repeat another. Which one counts?",
+		allNames),
 		"Several count, and each needs its own file", choices...)
 	number, _ := strconv.Atoi(value)
 	if number == 0 {
@@ -168,9 +170,12 @@ func (t *table) checkSkippedWorksheet(w worksheet) error {
 	for err == nil {
 		var row *sheet.Row
 		if row, err = rows.ReadRow(); err == nil && hasNumberBesideText(row) {
-			_, err = t.askOrRefuse(fmt.Sprintf("The worksheet %.40q has numbers, as in row %d. Are they goods to count?", w.Name, row.Number),
+			// Any workbook can have a "Sheet2", so the key also covers its titles.
+			key := "worksheet:" + makeKeyPart(w.Name) + ":" + w.header.computeTemplate()[:8]
+			_, err = t.askOrRefuse(fmt.Sprintf("The worksheet %.40q has numbers, as in row %d. Are they goods to count?",
+				w.Name, row.Number),
 				"Yes, they belong below the other rows or in their own file",
-				makeChoices("worksheet:"+makeKeyPart(w.Name), skipValue, "No, leave out that worksheet")...)
+				makeChoices(key, skipValue, "No, leave out that worksheet")...)
 			return err
 		}
 	}
