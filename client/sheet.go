@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/hex"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -50,6 +52,12 @@ const (
 	QuestionUnassigned Question = "unassigned"
 	// QuestionWithdrawnVersion concerns a replacement of a withdrawn sheet. It is answered with [Client.ConfirmSheet] or [Client.WithdrawSheet].
 	QuestionWithdrawnVersion Question = "withdrawn_version"
+	// QuestionRowDates concerns a sheet whose rows are dated on other days, or have expired. It is answered with [Client.ConfirmSheet].
+	QuestionRowDates Question = "row_dates"
+	// QuestionChangedAnswer concerns a sheet that was read with an answer about its template that has changed. Send the file again, or confirm it.
+	QuestionChangedAnswer Question = "changed_answer"
+	// QuestionConflict concerns a sheet that was withdrawn and made to replace another at the same time. Confirm it, or withdraw it again.
+	QuestionConflict Question = "conflict"
 )
 
 // NoDay is the day of a sheet that belongs in no day's sum.
@@ -62,8 +70,6 @@ type SheetOrigin struct {
 	Device     string    `json:"device,omitempty"` // the first digits of the sending node's ID
 	DeviceName string    `json:"device_name,omitempty"`
 	IsDelivery bool      `json:"delivery,omitempty"`
-	// HasSharedID reports that the ID was also printed for a queued sheet. A command then needs the ID followed by "/moved".
-	HasSharedID bool `json:"shared_id,omitempty"`
 }
 
 // Sheet is the state of a stock count or a delivery, which is one job of the built-in tally.
@@ -83,13 +89,19 @@ type Sheet struct {
 	AssignedDay string `json:"assigned_day,omitempty"`
 	SheetOrigin
 	Sites []string `json:"sites,omitempty"`
+	// ReplacedSites are those of Sites at which another sheet counts instead.
+	ReplacedSites []string `json:"replaced_sites,omitempty"`
+	// CopyIDs are the jobs that have sent the same file again. Each of them names this sheet too.
+	CopyIDs []string `json:"copy_ids,omitempty"`
+	// IsProvisional means that the node has found no other sheet of these sites, without reading the whole day. A sum may still have a question.
+	IsProvisional bool `json:"provisional,omitempty"`
 	// Omissions name the rows and worksheets that tally left out.
 	Omissions []string `json:"omissions,omitempty"`
 	// LastDecision is the latest one that is in effect.
 	LastDecision *Decision `json:"last_decision,omitempty"`
 	// UndoneDecision is set if no decision has followed its cancellation.
 	UndoneDecision *Decision `json:"undone_decision,omitempty"`
-	// DecisionCount grows with each decision about the sheet, each cancellation, and each question that a queued copy raises.
+	// DecisionCount grows with each decision about the sheet and each cancellation.
 	DecisionCount int `json:"decision_count,omitempty"`
 	// Totals is omitted in a Sum, and so is VersionIDs: the other versions, which an assignment moves too.
 	Totals     []Total  `json:"totals,omitempty"`
@@ -105,6 +117,10 @@ type OtherSheet struct {
 	// Differences holds the first of DifferenceCount totals that differ, starting with those that only this sheet has.
 	Differences     []Difference `json:"differences"`
 	DifferenceCount int          `json:"difference_count"`
+	// OtherSites are its sites that the questioned sheet lacks. A replacement leaves them in the sum unless it has ChangesSites.
+	OtherSites []string `json:"other_sites,omitempty"`
+	// NeedsOtherSites means that a replacement without ChangesSites is refused, because it would remove totals that the questioned sheet lacks.
+	NeedsOtherSites bool `json:"needs_other_sites,omitempty"`
 }
 
 // Difference is a total in two sheets. A quantity is empty if its sheet lacks the total.
@@ -128,7 +144,7 @@ type SheetOptions struct {
 	Day  string `json:"day,omitempty"`  // YYYY-MM-DD; the default is today
 	// Replaces makes the sheet a correction of this job, on that job's day.
 	Replaces string `json:"replaces,omitempty"`
-	// IsDelivery makes the sheet add to the other deliveries of its sites, unless it resembles one or its quantities are titled as stock.
+	// IsDelivery makes the sheet add to the other deliveries of its sites, if their waybill numbers differ and its quantities are not titled as stock.
 	IsDelivery bool `json:"add,omitempty"`
 	// IsSeparate makes the sheet add to all sheets that its sites have so far.
 	IsSeparate   bool `json:"separate,omitempty"`
@@ -147,6 +163,15 @@ type SheetSubmission struct {
 	// SubmittedOn is the Day of [Client.GetToday] before the first attempt, if that has no Doubt. A repetition after midnight then keeps that day.
 	// Unlike Day, it answers no doubt about the node's clock.
 	SubmittedOn string
+	// Token, from [GenerateToken], ends the ID of the sheet's job, so that all attempts are one event. The default is a hash of the request.
+	Token string
+}
+
+// GenerateToken returns a new SheetSubmission.Token or SiteDecision.ID.
+func GenerateToken() string {
+	var token [6]byte
+	_, _ = rand.Read(token[:]) // never fails
+	return hex.EncodeToString(token[:])
 }
 
 // Today is the body of GET /v1/today.
@@ -158,8 +183,8 @@ type Today struct {
 	RemainingMillis int64 `json:"remaining_ms,omitempty"`
 }
 
-// SendSheet counts a sheet once, however often and under whatever name it is
-// sent. After an error that [IsRetryable], repeat the call on any node, with the same SubmittedOn.
+// SendSheet counts a sheet once, however often it is sent. A delivery under another Name is asked about.
+// After an error that [IsRetryable], repeat the call on any node, with the same SubmittedOn and Token.
 func (c *Client) SendSheet(ctx context.Context, submission SheetSubmission) (*Sheet, error) {
 	return c.postSheet(ctx, submission, false)
 }
@@ -178,6 +203,9 @@ func (c *Client) postSheet(ctx context.Context, submission SheetSubmission, isQu
 	}
 	if submission.IsDelayed {
 		query.Set("delayed", "true")
+	}
+	if submission.Token != "" {
+		query.Set("token", submission.Token)
 	}
 	if submission.SubmittedOn != "" {
 		query.Set("submitted_on", submission.SubmittedOn)
@@ -207,6 +235,8 @@ type SheetCommand struct {
 	OtherIDs []string  // the sheets that it adds to or replaces
 	Question *Question // SheetConfirm changes nothing if the open question is another one
 	Day      string    // for SheetAssign; may be NoDay
+	// ChangesSites lets SheetReplace remove all totals of OtherIDs, and not only those at the sheet's own sites.
+	ChangesSites bool
 }
 
 // DecideSheet applies command to a sheet in the state seen, as [Client.GetSheet] or a Sum returned it. Repeating the call, on any
@@ -222,6 +252,9 @@ func (c *Client) putDecision(ctx context.Context, id string, command SheetComman
 	if command.Question != nil {
 		query.Set("question", string(*command.Question))
 	}
+	if command.ChangesSites {
+		query.Set("other_sites", "true")
+	}
 	if command.Action == SheetAssign {
 		query.Set("day", command.Day)
 	}
@@ -234,7 +267,7 @@ func (c *Client) ConfirmSheet(ctx context.Context, id string, otherIDs ...string
 	return c.putDecision(ctx, id, SheetCommand{Action: SheetConfirm, OtherIDs: otherIDs}, url.Values{})
 }
 
-// ReplaceSheets makes a sheet count instead of otherIDs.
+// ReplaceSheets makes a sheet count instead of otherIDs, at its own sites.
 func (c *Client) ReplaceSheets(ctx context.Context, id string, otherIDs ...string) (*Sheet, error) {
 	return c.putDecision(ctx, id, SheetCommand{Action: SheetReplace, OtherIDs: otherIDs}, url.Values{})
 }

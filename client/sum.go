@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // Total is one row of a [Sum].
@@ -34,7 +35,7 @@ const (
 // IsSettled reports whether a sum is right without any further action on a site in this state.
 func (s SiteState) IsSettled() bool { return s != SiteSilent && s != SiteSimilar }
 
-// Sender is a device that has sent sheets of a day, or has some to send.
+// Sender is a device that may hold sheets of a day.
 type Sender struct {
 	Device     string   `json:"device"` // as in SheetOrigin
 	DeviceName string   `json:"device_name,omitempty"`
@@ -56,13 +57,15 @@ type SiteReport struct {
 type Sum struct {
 	Prefix string `json:"prefix"`
 	Day    string `json:"day,omitempty"`
+	// AsOf is when the node began to read. The sum has every sheet and decision that was saved before then.
+	AsOf time.Time `json:"as_of,omitzero"`
 	// Complete is false if a sheet or site is not settled, UnreachableDevices is positive or a shard could not answer.
 	Complete    bool         `json:"complete"`
 	Sites       []Total      `json:"sites"` // per site, item and unit
 	Items       []Total      `json:"items"` // per item and unit, over all sites
 	Sheets      []Sheet      `json:"sheets"`
 	SiteReports []SiteReport `json:"site_reports,omitempty"`
-	// UnreachableDevices may have sheets in their outboxes, and no [SiteAccept] covers them. UnreachableSenders are among them.
+	// UnreachableSenders may have sheets in their outboxes, and no [SiteAccept] covers them. UnreachableDevices is at least their number.
 	UnreachableDevices int      `json:"unreachable_devices,omitempty"`
 	UnreachableSenders []Sender `json:"unreachable_senders,omitempty"`
 	// MayLackDecisions means that the day has sheets from before the severe recovery step, and no [SiteAccept] since. UnreachableDevices is then positive.
@@ -81,12 +84,14 @@ type SiteAction string
 
 // The values of SiteAction.
 const (
-	SiteExpect  SiteAction = "expect"  // puts Sites on the list, from Day on
-	SiteClose   SiteAction = "close"   // stops expecting Sites, from Day on
-	SiteExcuse  SiteAction = "excuse"  // Day is complete without Sites
-	SiteConfirm SiteAction = "confirm" // Sites are spelt correctly, from Day on
-	SiteAccept  SiteAction = "accept"  // Day is complete without the devices that are unreachable now
-	SiteUndo    SiteAction = "undo"    // cancels the decision ID
+	SiteExpect   SiteAction = "expect"   // puts Sites on the list, from Day on
+	SiteClose    SiteAction = "close"    // stops expecting Sites, from Day on
+	SiteExcuse   SiteAction = "excuse"   // Day is complete without Sites
+	SiteConfirm  SiteAction = "confirm"  // Sites are spelt correctly, from Day on
+	SiteAccept   SiteAction = "accept"   // Day is complete without Devices
+	SiteRetire   SiteAction = "retire"   // no sum waits for Devices, until they return
+	SiteRegister SiteAction = "register" // this device may queue sheets, and sums wait for it
+	SiteUndo     SiteAction = "undo"     // cancels the decision ID
 )
 
 // SiteDecision changes which sites a day's sum waits for.
@@ -96,6 +101,8 @@ type SiteDecision struct {
 	Action SiteAction `json:"action"`
 	Day    string     `json:"day,omitempty"` // the default is today
 	Sites  []string   `json:"sites,omitempty"`
+	// Devices, for SiteAccept and SiteRetire, are those of Sender.Device. The default is all that the sum of Day waits for now.
+	Devices []string `json:"devices,omitempty"`
 }
 
 // DecideSites records a decision, and returns it with its ID and day.

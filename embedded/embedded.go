@@ -119,7 +119,6 @@ func Start(config Config) (*Node, error) {
 		EmulatesFaultyWorker:  config.EmulatesFaultyWorker,
 		IsMoved:               config.IsMoved,
 		DiskBudget:            config.DiskBudget,
-		HasQueuedSheets:       outbox.HasUnsentSheets(config.DataDirectory),
 		CompileCacheDirectory: config.CompileCacheDirectory,
 		CPUProfilePath:        config.CPUProfilePath,
 		Logger:                logger,
@@ -145,7 +144,7 @@ func Start(config Config) (*Node, error) {
 	outboxContext, cancelOutbox := context.WithCancel(context.Background())
 	var outboxGroup sync.WaitGroup
 	outboxGroup.Go(func() { jobOutbox.Run(outboxContext) })
-	outboxGroup.Go(func() { jobOutbox.GetSheetService().RunClockChecks(outboxContext) })
+	outboxGroup.Go(func() { jobOutbox.GetSheetService().Run(outboxContext) })
 	outboxGroup.Go(func() { shared.NewService(device).RunConversions(outboxContext) })
 
 	return &Node{device: device, client: apiClient, close: sync.OnceValue(func() error {

@@ -3,16 +3,13 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -82,7 +79,7 @@ func TestWebPageExplainsASumAfterARecovery(t *testing.T) {
 	page, proxy := openPageThroughProxy(t, startSingleNode(t))
 	proxy.setFault("/v1/sum", func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, `{"day": "2026-03-01", "complete": false, "sites": [], "items": [], "sheets": [], "failed_shards": [],
-			"unreachable_devices": 1, "may_lack_decisions": true}`)
+			"as_of": "2026-03-01T12:00:00Z", "unreachable_devices": 1, "may_lack_decisions": true}`)
 	})
 	page.pressButton("Day's sum")
 	page.waitForText("#sum-sites", "repeat its decisions before you accept.Accept")
@@ -137,37 +134,4 @@ func TestWebPageDescribesTheVersionsOfASheet(t *testing.T) {
 	page.waitForState("withdrawn")
 	page.waitForCondition(`/renamed.csv leave.*\n.*150 kg\n\n.*recount.csv return.*\n.*140 kg$/.test(confirmedText)`)
 	u.requireSum(0, "140")
-}
-
-func TestWebPageWithdrawsAnInterruptedUpload(t *testing.T) {
-	t.Parallel()
-	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeArguments: []string{"--emulate-link", "rate=8mbit"}, NodeEnvironment: makeNoonEnvironment()})
-	page := openPage(t, users[1])
-	nodeClient, err := client.Open(users[0].dataDirectory)
-	requireNoError(t, err)
-	defer nodeClient.Close()
-	today, err := nodeClient.GetToday(t.Context())
-	requireNoError(t, err)
-	submission := client.SheetSubmission{
-		SheetOptions: client.SheetOptions{Name: "stock.csv", Day: today.Day}, Content: []byte(formatSheet("Hilltop", 100) + strings.Repeat("\n", 3_000_000)),
-	}
-	id, err := sheet.DeriveID(submission.SheetOptions, submission.Content)
-	requireNoError(t, err)
-	ctx, interruptUpload := context.WithCancel(t.Context())
-	uploadErr := make(chan error, 1)
-	go func() {
-		_, err := nodeClient.SendSheet(ctx, submission)
-		uploadErr <- err
-	}()
-	waitUntil(t, "the sheet has a log", func() bool {
-		_, err := nodeClient.GetSheet(t.Context(), id)
-		return err == nil
-	})
-	interruptUpload()
-	requireEqual(t, <-uploadErr != nil, true)
-
-	page.pressButton("Day's sum")
-	page.waitForText("#sum-questions", "its upload has not finished")
-	page.pressButton("Withdraw")
-	page.waitForText("#sum-state", "is complete")
 }

@@ -3,11 +3,8 @@
 package test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +12,6 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func refuseRequest(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
@@ -77,11 +73,12 @@ func TestWebPageFindsAQueuedCorrectionWhoseTargetIsLost(t *testing.T) {
 	page.runScript(`import("/uploads.js").then(({addUpload}) => addUpload({program: "tally", name: "recount.csv",
 		content: new Blob(["site,item,quantity\nHilltop,Rice,5\n"]), answers: {replaces: "tally/2020-01-08/stock.csv@000000000000"}}))`)
 	page.waitForState("queued, not saved")
+	var entries []client.OutboxEntry
 	waitUntil(t, "the correction is saved", func() bool {
-		entries := decodeJSON[client.Outbox](t, u.runCeres(0, "outbox", "--json").stdout).Entries
+		entries = decodeJSON[client.Outbox](t, u.runCeres(0, "outbox", "--json").stdout).Entries
 		return len(entries) == 1 && entries[0].State == client.StateRejected
 	})
-	u.runCeres(0, "assign", "2020-01-08", "--prefix", "tally/undated/")
+	u.runCeres(0, "confirm", entries[0].ID)
 	waitUntil(t, "the outbox is empty", func() bool {
 		return len(decodeJSON[client.Outbox](t, u.runCeres(0, "outbox", "--json").stdout).Entries) == 0
 	})
@@ -119,55 +116,4 @@ func TestWebPageRepeatsNoRemovedEntryAfterALostResponse(t *testing.T) {
 	u.runCeres(5, "sum")
 	page.pressButton("Send it again")
 	page.waitForState("Counted for")
-}
-
-func TestWebPageShowsNoRepeatedlyStalledSumAsComplete(t *testing.T) {
-	t.Parallel()
-	u := startSingleNode(t)
-	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
-	page := openPage(t, u)
-	// The clock of the page advances by a minute before each response arrives.
-	page.runScript(`const [now, send] = [Date.now, fetch];
-		let offset = 0;
-		Date.now = () => now() + offset;
-		window.fetch = async (path, options) => {
-			const response = await send(path, options);
-			if (path.startsWith("/v1/sum")) offset += 60_000;
-			return response;
-		}`)
-	page.runScript(`import("/sum.js").then(async ({reloadSum}) => {
-		const states = [];
-		for (let count = 0; count < 4; count++) states.push(await reloadSum().then(() => document.querySelector("#sum-state").textContent));
-		window.states = states;
-	})`)
-	page.waitForCondition(`states.every((state) => state.includes("may be out of date"))`)
-}
-
-func TestKnownBugWebPageTakesStallsWithinASumForItsDuration(t *testing.T) {
-	t.Parallel()
-	u := startSingleNode(t)
-	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
-	page := openPage(t, u)
-	// The clock of the page advances by a minute while the body of each response arrives.
-	page.runScript(`const [now, readBody] = [Date.now, Response.prototype.json];
-		let offset = 0;
-		Date.now = () => now() + offset;
-		Response.prototype.json = async function () {
-			const body = await readBody.call(this);
-			if (this.url.includes("/v1/sum")) offset += 60_000;
-			return body;
-		}`)
-	page.runScript(`import("/sum.js").then(async ({reloadSum}) => {
-		const states = [];
-		for (let count = 0; count < 8; count++) states.push(await reloadSum().then(() => document.querySelector("#sum-state").textContent));
-		window.states = states;
-	})`)
-	page.waitForCondition(`states.length > 0`)
-	states, err := chromedp.Run(page.ctx, chromedp.Evaluate[[]string]("states"))
-	requireNoError(t, err)
-	var violation error
-	if slices.ContainsFunc(states, func(state string) bool { return strings.Contains(state, "is complete") }) {
-		violation = fmt.Errorf("the states of sums that are a minute old are %q; expected that none is complete", states)
-	}
-	knownbug.Expect(t, violation)
 }

@@ -101,7 +101,7 @@ func TestWebPageSendsNoRemovedOutboxEntry(t *testing.T) {
 	page.runActions(chromedp.Navigate(proxy.origin))
 	page.waitForState("it was removed from the node's outbox")
 	page.pressButton("Day's sum")
-	page.waitForText("#sum-state", "has no sheets yet")
+	page.waitForText("#sum-state", "has no sheets as of")
 }
 
 func TestWebPageStoresTheFilesThatFit(t *testing.T) {

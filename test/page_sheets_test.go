@@ -127,6 +127,10 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	for index, content := range []string{formatSheet("Camp 4", 1), formatSheet("Camp 4", 2) + "Camp 4,Total,2,kg\n"} {
 		page.runActions(chromedp.Click("#delivery"))
 		page.submitFile(fmt.Sprint("delivery-", index, ".csv"), "", content)
+		if index > 0 {
+			page.waitForState("no waybill numbers tell the two apart")
+			page.pressButton("It adds to that one")
+		}
 		page.waitForState("Counted for")
 		page.waitForText(newestCard+" .origin", "Camp 4 · delivery")
 	}

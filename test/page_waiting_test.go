@@ -44,20 +44,6 @@ func TestWebPageStoresTheFormBeforeSubmitWaits(t *testing.T) {
 	page.waitForText("#uploads > :last-child .origin", "Hilltop · stock count")
 }
 
-func TestWebPageShowsNoStalledFirstSumAsComplete(t *testing.T) {
-	t.Parallel()
-	u := startSingleNode(t)
-	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
-	page, proxy := openPageThroughProxy(t, u)
-	permits := make(chan struct{}, 1)
-	proxy.setFault("/v1/sum", stallRequests(permits))
-	page.pressButton("Day's sum")
-	page.runScript(`const now = Date.now; Date.now = () => now() + 60_000`)
-	permits <- struct{}{}
-	page.waitForCondition(`document.querySelector("#sum-items").textContent !== "" &&
-		(window.firstState ??= document.querySelector("#sum-state").textContent).includes("may be out of date")`)
-}
-
 func TestWebPageRereadsASheetWithItsOwnID(t *testing.T) {
 	t.Parallel()
 	u := startSingleNode(t)
@@ -132,7 +118,7 @@ func TestWebPageShowsNoRemovedCorrectionAsCounted(t *testing.T) {
 	u.runCeres(0, "outbox", "--remove", decodeJSON[client.Outbox](t, u.runCeres(0, "outbox", "--json").stdout).Entries[0].ID)
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
-	page.waitForState("Not corrected: the mesh has this file, but not as a correction of")
+	page.waitForState("it was removed from the node's outbox")
 }
 
 func TestWebPageAcceptsAQueuedJobAfterItsProgramChanged(t *testing.T) {

@@ -4,7 +4,6 @@ package test
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
 
 	"cepheid.example/ceres/client"
@@ -61,11 +60,6 @@ func TestQueuedRepairIsFoundByItsAnnouncedID(t *testing.T) {
 		output := u.runProgram(executable, "sum", "--json")
 		return output.exitCode == 0 && len(decodeJSON[client.Sum](t, output.stdout).Items) > 0
 	})
-	requireContains(t, u.runCeres(2, "assign", "none", queuedID).stderr, "sent again as")
-	match := regexp.MustCompile(`sent again as "(.*)"`).FindStringSubmatch(u.runCeres(2, "withdraw", queuedID).stderr)
-	if match == nil {
-		t.Fatalf("withdraw %s names no other sheet; expected the ID of the repair", queuedID)
-	}
-	u.runCeres(0, "withdraw", match[1])
+	u.runCeres(0, "withdraw", queuedID)
 	u.requireSum(0, "0")
 }

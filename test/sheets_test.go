@@ -97,9 +97,9 @@ func TestRespeltSheetsAreAskedAbout(t *testing.T) {
 	u.sendFile(0, "w1.csv", waybill, "run", "tally", "--add")
 	u.sendFile(0, "w2.csv", strings.Replace(waybill, "W1", "W2", 1), "run", "tally", "--add", "--separate")
 	_, copied := u.sendFile(7, "w1.csv", strings.ReplaceAll(waybill, ",", ";")+";;;\n", "submit", "tally", "--add")
-	requireContains(t, copied.stdout, "a delivery with the same file name")
+	requireContains(t, copied.stdout, "a delivery with the same waybill number")
 	u.requireSum(7, "100")
-	u.runRemedy(copied.stderr, "If it adds to them")
+	u.runRemedy(copied.stderr, "If it adds to it")
 	secondCopyID, _ := u.sendFile(7, "w2.csv", strings.Replace(waybill, "W1", "W2", 1)+",,,\n", "submit", "tally", "--add")
 	u.runCeres(0, "withdraw", secondCopyID)
 	u.requireSum(0, "150")
@@ -125,12 +125,12 @@ func TestWaybillWithoutAddIsNoStockCount(t *testing.T) {
 func testDay(t *testing.T, crew, headquarters user) {
 	requireContains(t, headquarters.runCeres(5, "sum").stderr, "no sheet")
 	id, first := crew.sendFile(0, "stock.csv", formatSheet("Camp 1", 100), "submit", "tally")
-	requireEqual(t, first, commandResult{stdout: id + "\tcounted\n", stderr: "job ID: " + id + "\n"})
+	requireEqual(t, first, commandResult{stdout: id + "\tcounted unless the sum has a question\n", stderr: "job ID: " + id + "\n"})
 	_, repeated := headquarters.sendFile(0, "other name.csv", formatSheet("Camp 1", 100), "run", "tally")
 	requireContains(t, repeated.stderr, id+": already counted")
 	crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally")
 	headquarters.requireSum(0, "150")
-	requireEqual(t, strings.Count(headquarters.runCeres(0, "list", "--prefix", "tally/").stdout, "\n"), 2)
+	requireEqual(t, strings.Count(headquarters.runCeres(0, "list", "--prefix", "tally/").stdout, "\n"), 3) // one job for each send
 	requireEqual(t, strings.Contains(headquarters.runCeres(0, "list").stdout, "ceres/"), false)
 
 	editID, edit := crew.sendFile(7, "stock updated.csv", formatSheet("camp1", 80), "submit", "tally")

@@ -51,6 +51,11 @@ func (s *Server) advanceLeave(ctx context.Context) (obstacle *client.Error, err 
 		if obstacle != nil || err != nil {
 			return obstacle, err
 		}
+		endLeave, err := s.sheets.BeginLeave(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer endLeave()
 		// The outbox stays closed until the result is known, even if the client has gone.
 		if err := device.LeavePermanently(context.WithoutCancel(ctx)); err != nil {
 			return nil, err

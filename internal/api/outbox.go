@@ -13,22 +13,16 @@ import (
 )
 
 func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
-	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: cmp.Or(entry.Rejection, entry.Failure), Sheet: entry.Sheet}
+	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: cmp.Or(entry.Rejection, entry.Failure)}
+	if entry.Sheet != nil {
+		converted.Sheet = new(entry.Sheet.GetOptions())
+	}
 	converted.Spec.Arguments, converted.Spec.Environment = entry.Parameters.Arguments, entry.Parameters.Environment
 	converted.SharedInputs, converted.FileName = entry.Parameters.SharedInputs, entry.FileName
 	if entry.Rejection != "" {
 		converted.State = client.StateRejected
 	}
 	return converted
-}
-
-// checkSumsAwaitOutbox returns an error if the sums of the other devices may be complete without a sheet that is queued now.
-func (s *Server) checkSumsAwaitOutbox() error {
-	if s.config.Device.GetStatus().MayHaveLeft {
-		return newError(client.CodeNotMember, "`ceres leave` has failed here but may have taken effect, and sums would then not wait for a queued sheet; "+
-			"keep the file, and submit it through another device, or once this one has a majority again")
-	}
-	return nil
 }
 
 // putOutboxEntry derives the job ID if the path has none.
@@ -59,7 +53,7 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 	}
 	entry, err := addToOutbox(s, func() (outbox.Entry, error) {
 		if sheet.IsResolverInput(job.ID, program.String()) {
-			if err := s.checkSumsAwaitOutbox(); err != nil {
+			if err := s.sheets.CheckMayQueue(request.Context()); err != nil {
 				return outbox.Entry{}, err
 			}
 		}

@@ -41,7 +41,7 @@ func (s *Server) postQuestions(writer http.ResponseWriter, request request) erro
 	case len(content) == 0 || recounts:
 		return newError(client.CodeInvalidRequest, "parameter sheet is missing; it is needed without a file in the body, and with recount")
 	case file.Day == "":
-		file.Day = s.sheets.GuessDay(client.SheetOptions{}).Day
+		file.Day = s.sheets.GuessToday().Day
 	}
 	questionnaire, err := s.sheets.Templates.Ask(ctx, file, query["answer"], query["seen"])
 	if err == nil && recounts && !questionnaire.HasOpenQuestion() {

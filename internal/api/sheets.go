@@ -10,6 +10,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 )
 
 const (
@@ -41,7 +42,7 @@ func parseSheetOptions(query url.Values) (options client.SheetOptions, isQueued 
 		}
 	}
 	if options.Day != "" {
-		_, err = sheet.FormatDayPrefix(options.Day)
+		err = sheet.CheckDay(options.Day)
 	}
 	return options, isQueued, err
 }
@@ -66,19 +67,20 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 		return err
 	}
 	defer release()
+	submission := client.SheetSubmission{SheetOptions: options, Content: content, Wait: wait, SubmittedOn: submittedOn, Token: query.Get("token")}
 	if isQueued {
 		queued, err := addToOutbox(s, func() (client.Sheet, error) {
-			if err := s.checkSumsAwaitOutbox(); err != nil {
+			if err := s.sheets.CheckMayQueue(request.Context()); err != nil {
 				return client.Sheet{}, err
 			}
-			return s.config.Outbox.AddSheet(options, content, submittedOn)
+			return s.config.Outbox.AddSheet(submission)
 		})
 		if err != nil {
 			return err
 		}
 		return writeJSON(writer, http.StatusOK, queued)
 	}
-	result, err := s.sheets.Send(request.Context(), client.SheetSubmission{SheetOptions: options, Content: content, Wait: wait, SubmittedOn: submittedOn})
+	result, err := s.sheets.Send(request.Context(), submission)
 	if err != nil {
 		s.recordError(err)
 		return err
@@ -92,7 +94,7 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	if result.Question != client.QuestionUnknownDay {
 		s.recordSubmission(start, recentSubmission{id: result.ID, fileName: options.Name, state: state, failure: failure})
 	}
-	if options.Replaces != "" || options.Day != "" || options.IsSeparate || options.CountsAgain || options.IsDelivery {
+	if !result.IsProvisional { // it may have settled a sheet of the outbox
 		s.config.Outbox.TriggerFlush()
 	}
 	return writeJSON(writer, http.StatusOK, result)
@@ -106,62 +108,48 @@ func (s *Server) getSheet(writer http.ResponseWriter, request request) error {
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-// decideSheet calls decide with the state that the request names.
-func (s *Server) decideSheet(writer http.ResponseWriter, request request, decide func(seenCount int) (client.Sheet, error)) error {
+// decideSheet returns the handler of the commands with action.
+func (s *Server) decideSheet(action resolver.Action) handler {
+	return func(writer http.ResponseWriter, request request) error {
+		command, err := parseSheetCommand(request, action)
+		if err != nil {
+			return err
+		}
+		result, err := s.sheets.Decide(request.Context(), command)
+		if err != nil {
+			return err
+		}
+		s.config.Outbox.TriggerFlush()
+		return writeJSON(writer, http.StatusOK, result)
+	}
+}
+
+func parseSheetCommand(request request, action resolver.Action) (command resolver.Command, err error) {
 	query, err := parseStrictQuery(request)
 	if err != nil {
-		return err
+		return command, err
 	}
-	seenCount := sheet.AnyCount
-	if query.Has("decision_count") {
-		seenCount, err = strconv.Atoi(query.Get("decision_count"))
-		if err != nil || seenCount < 0 {
-			return newError(client.CodeInvalidRequest, "parameter decision_count is %q; expected a nonnegative integer", query.Get("decision_count"))
+	command = resolver.Command{Action: action, ID: request.jobID, SeenCount: resolver.AnyCount, IsOwner: request.credential.role == roleOwner}
+	switch action {
+	case resolver.ActionUndo:
+		command.Token = query.Get("decision")
+		return command, nil
+	case resolver.ActionAssign:
+		command.Day = query.Get("day")
+	case resolver.ActionReplace:
+		command.OtherIDs = query["other_id"]
+		command.IsWhole, err = parseBoolean(query, "other_sites")
+	case resolver.ActionConfirm:
+		if command.OtherIDs = query["other_id"]; query.Has("question") {
+			command.Question = new(client.Question(query.Get("question")))
 		}
 	}
-	result, err := decide(seenCount)
-	return s.writeDecided(writer, result, err)
-}
-
-func (s *Server) confirmSheet(writer http.ResponseWriter, request request) error {
-	answer := sheet.Answer{OtherIDs: request.query["other_id"]}
-	if question := client.Question(request.query.Get("question")); request.query.Has("question") {
-		answer.Question = &question
+	if text := query.Get("decision_count"); err == nil && query.Has("decision_count") {
+		if command.SeenCount, err = strconv.Atoi(text); err != nil || command.SeenCount < 0 {
+			err = newError(client.CodeInvalidRequest, "parameter decision_count is %q; expected a nonnegative integer", text)
+		}
 	}
-	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
-		return s.sheets.Confirm(request.Context(), request.jobID, seenCount, answer)
-	})
-}
-
-func (s *Server) replaceSheets(writer http.ResponseWriter, request request) error {
-	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
-		return s.sheets.Replace(request.Context(), request.jobID, seenCount, request.query["other_id"])
-	})
-}
-
-func (s *Server) withdrawSheet(writer http.ResponseWriter, request request) error {
-	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
-		return s.sheets.Withdraw(request.Context(), request.jobID, seenCount)
-	})
-}
-
-func (s *Server) assignSheet(writer http.ResponseWriter, request request) error {
-	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
-		return s.sheets.Assign(request.Context(), request.jobID, seenCount, request.query.Get("day"))
-	})
-}
-
-func (s *Server) undoDecision(writer http.ResponseWriter, request request) error {
-	result, err := s.sheets.Undo(request.Context(), request.jobID, request.query.Get("decision"), request.credential.role == roleOwner)
-	return s.writeDecided(writer, result, err)
-}
-
-func (s *Server) writeDecided(writer http.ResponseWriter, result client.Sheet, err error) error {
-	if err != nil {
-		return err
-	}
-	s.config.Outbox.TriggerFlush()
-	return writeJSON(writer, http.StatusOK, result)
+	return command, err
 }
 
 func refuseReservedID(handle handler) handler {
@@ -175,16 +163,8 @@ func refuseReservedID(handle handler) handler {
 
 // getToday also answers while the node is cut off, from what it last knew.
 func (s *Server) getToday(writer http.ResponseWriter, request request) error {
-	today := s.sheets.GuessDay(client.SheetOptions{})
-	if s.config.Device.GetStatus().HasMajority {
-		ctx, cancel := context.WithTimeout(request.Context(), todayTimeout)
-		defer cancel()
-		today, _ = s.sheets.GetToday(ctx)
-	}
-	date, err := time.Parse(time.DateOnly, today.Day)
-	if err != nil {
-		return err
-	}
-	today.RemainingMillis = time.Until(time.Date(date.Year(), date.Month(), date.Day(), 23, 59, 59, 0, time.Local).Add(time.Second)).Milliseconds()
+	ctx, cancel := context.WithTimeout(request.Context(), todayTimeout)
+	defer cancel()
+	today, _ := s.sheets.GetToday(ctx)
 	return writeJSON(writer, http.StatusOK, today)
 }

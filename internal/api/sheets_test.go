@@ -23,7 +23,7 @@ func TestSumReportsFailedShardsAndQueuedSheets(t *testing.T) {
 
 func TestInvalidSheetRequests(t *testing.T) {
 	f := newFixture(t)
-	for _, query := range []string{"day=8.1.2027", "day=2027-02-30&queue=true", "again=yes", "submitted_on=today", "wait=soon", "replaces=%zz", "replaces=%ff", "name=" + strings.Repeat("x", 1025)} {
+	for _, query := range []string{"day=8.1.2027", "day=2027-02-30&queue=true", "again=yes", "token=short", "submitted_on=today", "wait=soon", "replaces=%zz", "replaces=%ff", "name=" + strings.Repeat("x", 1025)} {
 		f.sendRequest("POST", "/v1/sheets?"+query, "", 400)
 	}
 	f.sendRequest("POST", "/v1/sheets?replaces=missing", "", 404)
@@ -36,7 +36,7 @@ func TestInvalidSheetRequests(t *testing.T) {
 
 func TestReservedIDsAreRefused(t *testing.T) {
 	f := newFixture(t)
-	for _, id := range []string{"ceres/day/1", "tally/assignment/x/0", "tally/undated/a", "a/ceres/0", "a/undecided", "a/confirmed", "a/dated", "a/moved"} {
+	for _, id := range []string{"ceres/day/1", "tally/ceres/event/1", "tally/2027-01-08/ceres/part/1", "tally/assignment/x/0", "tally/undated/a", "a/ceres/0", "a/undecided", "a/confirmed", "a/dated", "a/moved"} {
 		for _, collection := range []string{"/v1/jobs/", "/v1/outbox/"} {
 			f.sendRequest("PUT", collection+url.PathEscape(id)+"?program="+testProgram.Digest, "", 400)
 			f.sendRequest("PUT", collection+"?id="+id+"&program="+testProgram.Digest, "", 400)

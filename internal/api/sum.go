@@ -11,15 +11,13 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
-	"cepheid.example/ceres/internal/outbox"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const maxSumTransferTime = 10 * time.Minute
 
 func (s *Server) getSum(writer http.ResponseWriter, request request) error {
-	startTime := time.Now()
-	day, filter, err := s.parseSumScope(request)
+	day, prefix, err := s.parseSumScope(request)
 	if err != nil {
 		return err
 	}
@@ -31,16 +29,14 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	}
 	defer func() { <-s.sumSlot }()
 	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
-	unsaved := s.listUnsavedSheets(day, filter)
-	sum, failures, err := s.sheets.Sum(request.Context(), day, filter.Prefix)
+	unsaved := s.listUnsavedSheets(day, prefix)
+	sum, failures, err := s.sheets.Sum(request.Context(), day, prefix)
 	if err != nil {
 		return err
 	}
-	sum.Sheets, sum.FailedShards = mergeUnsaved(unsaved, sum.Sheets), convertPage(&model.ListPage{Failures: failures}, false).FailedShards
+	sum.Sheets, sum.FailedShards = append(unsaved, sum.Sheets...), convertPage(&model.ListPage{Failures: failures}, false).FailedShards
 	sum.Complete = sum.Complete && len(failures) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return listed.State == client.SheetQueued })
 	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
-	// The page tells a slow sum from a stalled link by this header.
-	writer.Header().Set("Server-Timing", fmt.Sprintf("sum;dur=%d", time.Since(startTime).Milliseconds()))
 	return writeSum(writer, sum)
 }
 
@@ -82,29 +78,28 @@ func (s *Server) waitForSumSlot(ctx context.Context) error {
 }
 
 // parseSumScope returns an empty day for the sum of a prefix.
-func (s *Server) parseSumScope(request request) (day string, filter model.ListFilter, err error) {
+func (s *Server) parseSumScope(request request) (day, prefix string, err error) {
 	query, err := parseStrictQuery(request)
-	day, prefix := query.Get("day"), query.Get("prefix")
+	day, prefix = query.Get("day"), query.Get("prefix")
 	switch {
 	case err != nil:
-		return "", filter, err
+		return "", "", err
 	case prefix != "" && day != "":
-		return "", filter, newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
+		return "", "", newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
 	case (prefix != "" || day == client.NoDay) && request.credential.role < roleOwner:
-		return "", filter, newError(client.CodeForbidden, "only a day's sum is open to a guest token; any other needs the node's own token")
+		return "", "", newError(client.CodeForbidden, "only a day's sum is open to a guest token; any other needs the node's own token")
 	case prefix != "":
-		return "", model.ListFilter{Prefix: prefix, IncludesOutputs: true}, checkPrefix(prefix)
+		return "", prefix, checkPrefix(prefix)
 	case day != client.NoDay:
 		day, err = s.chooseDay(request.Context(), day)
 	}
-	return day, s.sheets.MakeDayFilter(day), err
+	return day, "", err
 }
 
 // chooseDay returns today for an empty day, and refuses an invalid one.
 func (s *Server) chooseDay(ctx context.Context, day string) (string, error) {
 	if day != "" {
-		_, err := sheet.FormatDayPrefix(day)
-		return day, err
+		return day, sheet.CheckDay(day)
 	}
 	today, err := s.sheets.GetToday(ctx)
 	if err == nil && today.Doubt != "" {
@@ -113,24 +108,15 @@ func (s *Server) chooseDay(ctx context.Context, day string) (string, error) {
 	return today.Day, err
 }
 
-// listUnsavedSheets returns this device's outbox entries that filter may select, and for a day all unsent sheets.
-func (s *Server) listUnsavedSheets(day string, filter model.ListFilter) []outbox.Entry {
-	return slices.DeleteFunc(s.config.Outbox.List(), func(entry outbox.Entry) bool {
-		isSelected := filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) || entry.LacksHeader || day != "" && entry.IsUnsentSheet()
-		return !isSelected
-	})
-}
-
-// mergeUnsaved omits an entry that stays in the outbox only because its saved sheet was not settled.
-func mergeUnsaved(entries []outbox.Entry, sheets []client.Sheet) []client.Sheet {
-	var queued []client.Sheet
-	for _, entry := range entries {
-		_, isSaved := slices.BinarySearchFunc(sheets, entry.ID, func(listed client.Sheet, id string) int { return strings.Compare(listed.ID, id) })
-		if !isSaved || !entry.IsSaved || !strings.HasPrefix(entry.Rejection, entry.ID) {
-			queued = append(queued, entry.DescribeAsSheet("this device's outbox"))
+// listUnsavedSheets returns this device's outbox entries under prefix, or for a day all unsent sheets.
+func (s *Server) listUnsavedSheets(day, prefix string) []client.Sheet {
+	unsaved := []client.Sheet{}
+	for _, entry := range s.config.Outbox.List() {
+		if entry.LacksHeader || day != "" && entry.IsUnsentSheet() || day == "" && !entry.IsSaved && strings.HasPrefix(entry.ID, prefix) {
+			unsaved = append(unsaved, entry.DescribeAsSheet("this device's outbox"))
 		}
 	}
-	return slices.Insert(sheets, 0, queued...)
+	return unsaved
 }
 
 func (s *Server) postSiteDecision(writer http.ResponseWriter, request request) error {

@@ -6,6 +6,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-func (*fakeDevice) SurveyOutboxes(context.Context) (model.OutboxSurvey, error) {
-	return model.OutboxSurvey{States: map[model.DeviceID]model.OutboxState{{1}: model.OutboxHasNoSheets}}, nil
+func (*fakeDevice) QueryMembers(context.Context, model.Query) (model.QueryResult, error) {
+	return model.QueryResult{Objections: map[model.DeviceID]bool{{1}: false}}, nil
 }
+
+func (*fakeDevice) SetQueryResponder(func(string) bool) {}

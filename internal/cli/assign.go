@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 const maxConcurrentAssignments = 8
@@ -85,8 +84,11 @@ func (c *assignCommand) confirmSheets(ctx context.Context, console *Console, ses
 		sheets, movedIDs = append(sheets, seen), append(append(movedIDs, id), seen.VersionIDs...)
 	}
 	slices.Sort(movedIDs)
-	return sheets, c.confirmRemoval(ctx, console, session, slices.Compact(movedIDs), func(sheet *client.Sheet) bool {
-		return sheet.Day != c.Day && sheet.Day != "" && sheet.Day != client.NoDay
+	return sheets, c.confirmRemoval(ctx, console, session, slices.Compact(movedIDs), func(sheet *client.Sheet) []client.Total {
+		if sheet.Day == c.Day || sheet.Day == "" || sheet.Day == client.NoDay {
+			return nil
+		}
+		return sheet.Totals
 	})
 }
 
@@ -102,7 +104,6 @@ func (c *assignCommand) listUnassigned(ctx context.Context, session *session) ([
 	var sheets []*client.Sheet
 	for _, listed := range sum.Sheets {
 		if listed.Question == client.QuestionUnassigned && strings.HasPrefix(listed.ID, *c.Prefix) {
-			listed.ID = sheet.FormatCommandID(listed.ID, listed.SheetOrigin)
 			sheets = append(sheets, &listed)
 		}
 	}

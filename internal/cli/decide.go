@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // seenStateFlags let a command name the state of the sheet that its user saw.
@@ -67,20 +69,21 @@ type removalFlags struct {
 	meshFlags
 }
 
-// confirmRemoval shows the totals of the counted and undecided sheets among ids for which isRemoved is true, and asks on a terminal.
-func (f *removalFlags) confirmRemoval(ctx context.Context, console *Console, session *session, ids []string, isRemoved func(*client.Sheet) bool) error {
+// confirmRemoval shows the totals that listRemoved returns for the counted and undecided sheets among ids, and asks on a terminal.
+func (f *removalFlags) confirmRemoval(ctx context.Context, console *Console, session *session, ids []string, listRemoved func(*client.Sheet) []client.Total) error {
 	hasTotals := false
 	for _, id := range ids {
 		sheet, err := session.getSheet(ctx, id)
 		if err != nil {
 			return err
 		}
-		if sheet.State != client.SheetCounted && sheet.State != client.SheetUndecided || !isRemoved(sheet) {
+		totals := selectTotals(listRemoved(sheet), sheet.ReplacedSites, false)
+		if sheet.State != client.SheetCounted && sheet.State != client.SheetUndecided || len(totals) == 0 {
 			continue
 		}
 		hasTotals = true
 		console.printNotice("These totals leave the sum with %s", escapeLine(sheet.ID+describeOrigin(sheet.SheetOrigin)))
-		for _, total := range sheet.Totals {
+		for _, total := range totals {
 			console.printNotice("  %s", escapeLine(total.Site+", "+total.Item+": "+formatQuantity(total.Quantity, total.Unit)))
 		}
 	}
@@ -93,6 +96,15 @@ func (f *removalFlags) confirmRemoval(ctx context.Context, console *Console, ses
 		return errors.New("nothing was changed")
 	}
 	return nil
+}
+
+// selectTotals returns the totals of sites or, without isListed, those of all other sites.
+func selectTotals(totals []client.Total, sites []string, isListed bool) []client.Total {
+	hasSite := map[string]bool{}
+	for _, name := range sites {
+		hasSite[supply.FoldSite(name)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(totals), func(total client.Total) bool { return hasSite[supply.FoldSite(total.Site)] != isListed })
 }
 
 // readLine returns the next line of stdin without surrounding spaces, or "" when ctx ends.
@@ -145,17 +157,18 @@ func (c *confirmCommand) Run(ctx context.Context, console *Console) error {
 }
 
 type replaceCommand struct {
-	ID       jobID    `arg:"" help:"The job ID of the sheet that counts."`
-	OtherIDs []string `arg:"" name:"other" sep:"none" help:"The sheets of the same day that no longer count."`
+	ID         jobID    `arg:"" help:"The job ID of the sheet that counts."`
+	OtherIDs   []string `arg:"" name:"other" sep:"none" help:"The sheets of the same day that it replaces."`
+	OtherSites bool     `help:"Remove all their totals, also at the sites that this sheet lacks."`
 	removalFlags
 }
 
 func (*replaceCommand) Help() string {
-	return `For a file that is not sent yet, use "ceres correct". "ceres undo" cancels the replacement.`
+	return `The other sheets still count at the sites that this one lacks. For a file that is not sent yet, use "ceres correct". "ceres undo" cancels the replacement.`
 }
 
 func (c *replaceCommand) Run(ctx context.Context, console *Console) error {
-	return c.removeSheets(ctx, console, string(c.ID), c.OtherIDs, client.SheetCommand{Action: client.SheetReplace, OtherIDs: c.OtherIDs})
+	return c.removeSheets(ctx, console, string(c.ID), c.OtherIDs, client.SheetCommand{Action: client.SheetReplace, OtherIDs: c.OtherIDs, ChangesSites: c.OtherSites})
 }
 
 // removeSheets applies command to sheet id, which takes removedIDs out of the sum.
@@ -166,7 +179,12 @@ func (f *removalFlags) removeSheets(ctx context.Context, console *Console, id st
 	}
 	seen, err := f.getSeenSheet(ctx, session, id)
 	if err == nil {
-		err = f.confirmRemoval(ctx, console, session, removedIDs, func(*client.Sheet) bool { return true })
+		err = f.confirmRemoval(ctx, console, session, removedIDs, func(other *client.Sheet) []client.Total {
+			if command.Action == client.SheetReplace && !command.ChangesSites && len(other.Sites) > 1 {
+				return selectTotals(other.Totals, seen.Sites, true)
+			}
+			return other.Totals
+		})
 	}
 	if err != nil {
 		return err

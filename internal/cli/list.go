@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,7 +85,7 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		switch {
 		case !isMerged && strings.HasPrefix(job.ID, sheet.SharedFilePrefix): // no sheet
 		// A job that arrived after the first pass may be the correction of one that is listed.
-		case omitsReplaced && (!isResolved || state.State == client.SheetReplaced || state.State == client.SheetWithdrawn):
+		case omitsReplaced && (!isResolved || state.State == client.SheetReplaced || state.State == client.SheetWithdrawn || state.Repeated):
 			return nil
 		case isResolved && isMerged && state.State != client.SheetCounted:
 			writer.leaveOut(&state)
@@ -161,36 +160,17 @@ func (r *listRun) listUnsavedJobs(ctx context.Context, prefix string) ([]client.
 
 // resolveSheets returns the state of each job under prefix. Only with readsLargeOutputs does it know the sites of every sheet.
 func (r *listRun) resolveSheets(ctx context.Context, prefix string, readsLargeOutputs bool) (map[string]client.Sheet, error) {
-	records := sheet.NewRecords()
-	records.AcceptsAnyOutput = true
-	addJobs := func(isSelected func(id string) bool) error {
-		for _, inputPrefix := range sheet.ListInputPrefixes(prefix) {
-			err := r.visitJobs(ctx, client.ListOptions{Prefix: inputPrefix, IncludesOutputs: true, IncludesRecords: true}, func(job *client.ListedJob) error {
-				if !isSelected(job.ID) {
-					return nil
-				}
-				err := r.loadOutput(ctx, client.ListOptions{IncludesOutputs: readsLargeOutputs}, job)
-				records.Add(job)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	err := addJobs(func(string) bool { return true })
-	if err == nil && len(r.failures) == 0 {
-		err = records.CompleteLogs(func(logs []string) error {
-			return addJobs(func(id string) bool {
-				log, _ := path.Split(id)
-				_, isFound := slices.BinarySearch(logs, log)
-				return isFound
-			})
+	records := sheet.NewRecords(true)
+	for _, inputPrefix := range sheet.ListInputPrefixes(prefix) {
+		err := r.visitJobs(ctx, client.ListOptions{Prefix: inputPrefix, IncludesOutputs: true, IncludesRecords: true}, func(job *client.ListedJob) error {
+			isNeeded := readsLargeOutputs && strings.HasPrefix(job.ID, prefix) && !strings.HasPrefix(job.ID, sheet.SharedFilePrefix)
+			err := r.loadOutput(ctx, client.ListOptions{IncludesOutputs: isNeeded || sheet.IsEvent(job.ID, job.Spec.Program)}, job)
+			records.AddListedJob(job)
+			return err
 		})
-	}
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
 	}
 	states := map[string]client.Sheet{}
 	for _, state := range records.Resolve(prefix).ListSheets(prefix) {

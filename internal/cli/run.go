@@ -94,8 +94,7 @@ func (c *runCommand) runSheet(ctx context.Context, console *Console, session *se
 		return err
 	}
 	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input), Content: content, Wait: pollDuration}
-	setSubmissionDay(&submission, today)
-	id, err := predictSheetID(submission, today)
+	id, err := fixIdentity(&submission, today)
 	if err != nil {
 		return err
 	}

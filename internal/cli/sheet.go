@@ -67,6 +67,8 @@ func describeState(result *client.Sheet) string {
 		return "assigned to the sum of " + result.AssignedDay
 	case result.State == client.SheetCounted && result.Day == "":
 		return "counted under its own job ID, in no day's sum"
+	case result.State == client.SheetCounted && result.IsProvisional:
+		return "counted" + map[bool]string{true: " as a delivery"}[result.IsDelivery] + " unless the sum has a question"
 	case result.State == client.SheetCounted:
 		return map[bool]string{true: "already "}[result.Repeated] + "counted" + map[bool]string{true: " as a delivery"}[result.IsDelivery]
 	case result.State == client.SheetDuplicate:
@@ -146,6 +148,11 @@ func listRemedies(result *client.Sheet, path string) string {
 		return "\n  Nothing was saved. Repeat the command with --day YYYY-MM-DD --confirm-day, and set the clock if it is wrong."
 	case result.Question == client.QuestionUnassigned:
 		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + seenState + "\n  To keep it out of every day: ceres assign none " + id + seenState
+	case !result.State.IsSettled() && strings.Contains(result.Reason, answerCommandMention):
+		remedies = []string{"To answer: ceres answer " + id}
+		if result.Question == client.QuestionChangedAnswer {
+			remedies = append(remedies, "To count it as it is: "+confirmation)
+		}
 	case result.State == client.SheetRejected:
 		remedies = []string{"To send a repaired file: " + formatCorrection(result, path)}
 	case result.State != client.SheetUndecided:
@@ -153,13 +160,9 @@ func listRemedies(result *client.Sheet, path string) string {
 	case len(result.Others) > 0:
 		var otherIDs []string
 		for _, other := range result.Others {
-			otherIDs = append(otherIDs, quoteArgument(sheet.FormatCommandID(other.ID, other.SheetOrigin)))
+			otherIDs = append(otherIDs, quoteArgument(other.ID))
 		}
-		arguments := id + " " + strings.Join(otherIDs, " ") + seenState
-		remedies = []string{"If it replaces that sheet: ceres replace " + arguments, "If it adds to it: ceres confirm " + arguments}
-		if len(otherIDs) > 1 {
-			remedies = []string{"If it replaces them (omit those that it does not): ceres replace " + arguments, "If it adds to them: ceres confirm " + arguments}
-		}
+		remedies = listAnswers(result.Others, id+" "+strings.Join(otherIDs, " ")+seenState)
 	case result.Question == client.QuestionUnknownSite:
 		remedies = []string{"If the name is misspelt: " + formatCorrection(result, path), "If it is another site: " + confirmation}
 	default:
@@ -168,12 +171,37 @@ func listRemedies(result *client.Sheet, path string) string {
 	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id+seenState), "\n  ")
 }
 
+// listAnswers returns the commands that answer a question about others.
+func listAnswers(others []client.OtherSheet, arguments string) (remedies []string) {
+	replaced, added := "that sheet", "it"
+	if len(others) > 1 {
+		replaced, added = "them (omit those that it does not)", "them"
+	}
+	var otherSites []string
+	needsFlag := false
+	for _, other := range others {
+		otherSites, needsFlag = append(otherSites, other.OtherSites...), needsFlag || other.NeedsOtherSites
+	}
+	switch sites := escapeLine(sheet.JoinSites(otherSites)); {
+	case needsFlag:
+		remedies = []string{"If it replaces " + replaced + ", and the totals that it lacks leave the sum: ceres replace " + arguments + " --other-sites"}
+	case otherSites != nil:
+		remedies = []string{
+			"If it replaces " + replaced + " at its own sites, and the totals of " + sites + " stay: ceres replace " + arguments,
+			"If the totals of " + sites + " leave the sum too: ceres replace " + arguments + " --other-sites",
+		}
+	default:
+		remedies = []string{"If it replaces " + replaced + ": ceres replace " + arguments}
+	}
+	return append(remedies, "If it adds to "+added+": ceres confirm "+arguments)
+}
+
 func formatCorrection(result *client.Sheet, path string) string {
 	return "ceres correct " + quoteSheetID(result) + " " + quoteArgument(cmp.Or(path, "FILE"))
 }
 
 func quoteSheetID(result *client.Sheet) string {
-	return quoteArgument(sheet.FormatCommandID(result.ID, result.SheetOrigin))
+	return quoteArgument(result.ID)
 }
 
 var plainArgument = regexp.MustCompile(`^[\pL\pN\pM@+./_-]+$`)
@@ -192,17 +220,14 @@ func (s *session) getToday(ctx context.Context) (*client.Today, error) {
 	})
 }
 
-// setSubmissionDay makes all attempts keep today, unless that is in doubt.
-func setSubmissionDay(submission *client.SheetSubmission, today *client.Today) {
-	if today.Doubt == "" {
+// fixIdentity makes all attempts one event: they share a token, and keep today unless that is in doubt. It returns the ID of the job.
+func fixIdentity(submission *client.SheetSubmission, today *client.Today) (string, error) {
+	if submission.Token = client.GenerateToken(); today.Doubt == "" {
 		submission.SubmittedOn = today.Day
 	}
-}
-
-// predictSheetID returns the ID that a sheet gets unless the mesh knows its fingerprint. Only the node's answer has the final ID.
-func predictSheetID(submission client.SheetSubmission, today *client.Today) (string, error) {
-	submission.Day = cmp.Or(submission.Day, today.Day)
-	return sheet.DeriveID(submission.SheetOptions, submission.Content)
+	options := submission.SheetOptions
+	options.Day = cmp.Or(options.Day, today.Day)
+	return sheet.FormatID(options, submission.Token)
 }
 
 func (s *session) sendSheet(ctx context.Context, submission client.SheetSubmission, timeout time.Duration) (*client.Sheet, error) {

@@ -16,15 +16,12 @@ func TestPrintedAssignmentsNameTheDecisionCount(t *testing.T) {
 	}
 }
 
-func TestPrintedCommandsNameASharedIDWithItsSuffix(t *testing.T) {
-	shared := client.SheetOrigin{HasSharedID: true}
-	for expected, result := range map[string]client.Sheet{
-		"ceres replace a/moved b ": {ID: "a", SheetOrigin: shared, Others: []client.OtherSheet{{ID: "b"}}},
-		"ceres confirm b a/moved ": {ID: "b", Others: []client.OtherSheet{{ID: "a", SheetOrigin: shared}}},
-		"ceres withdraw a/moved ":  {ID: "a/moved", SheetOrigin: shared},
-		"ceres correct a/moved ":   {ID: "a", SheetOrigin: shared, Question: client.QuestionUnknownSite},
+func TestPrintedReplacementsNameTheSitesThatStay(t *testing.T) {
+	for expected, other := range map[string]client.OtherSheet{
+		"the totals of B, C stay: ceres replace a b --decision-count 0\n":   {ID: "b", OtherSites: []string{"B", "C"}},
+		"leave the sum: ceres replace a b --decision-count 0 --other-sites": {ID: "b", NeedsOtherSites: true},
 	} {
-		result.State = client.SheetUndecided
+		result := client.Sheet{ID: "a", State: client.SheetUndecided, Others: []client.OtherSheet{other}}
 		if remedies := listRemedies(&result, ""); !strings.Contains(remedies, expected) {
 			t.Errorf("the remedies are %q; expected %q", remedies, expected)
 		}

@@ -162,14 +162,10 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 	if b.todayErr != nil {
 		return b.todayErr
 	}
-	setSubmissionDay(&submission, b.today)
-	isAnnounced := b.isSingle && submission.Replaces == ""
-	if isAnnounced {
-		_, err = predictSheetID(submission, b.today) // validates the options
-		if err != nil {
-			return err
-		}
+	if _, err = fixIdentity(&submission, b.today); err != nil {
+		return err
 	}
+	isAnnounced := b.isSingle && submission.Replaces == ""
 	sent, err := saveItem(b, len(submission.Content), func(timeout time.Duration) (*client.Sheet, error) {
 		return b.session.sendSheet(ctx, submission, timeout)
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
@@ -131,12 +132,16 @@ func checkDevices(sum *client.Sum) error {
 		return nil
 	}
 	var text strings.Builder
-	silentCount := sum.UnreachableDevices
+	var silentDevices []string
 	for _, sender := range sum.UnreachableSenders {
 		state := " has sent sheets for " + cmp.Or(sheet.JoinSites(sender.Sites), "that day")
+		if sender.SheetCount == 0 {
+			state = " has sent none that day"
+		}
 		if sender.HasUnsentSheets {
 			state = " has unsent sheets; wait, or see `ceres outbox` on that device"
-			silentCount--
+		} else {
+			silentDevices = append(silentDevices, sender.Device)
 		}
 		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+state))
 	}
@@ -147,8 +152,11 @@ func checkDevices(sum *client.Sum) error {
 	if sum.MayLackDecisions {
 		fmt.Fprintf(&text, "\n  The severe recovery step may have given up sheets or decisions of this day. Send its files again, repeat its withdrawals,\n"+
 			"  assignments and decisions about sites, and then: ceres sites accept --day %s", sum.Day)
-	} else if silentCount > 0 {
-		fmt.Fprintf(&text, "\n  If they have nothing more to send: ceres sites accept --day %s\n  If they have left for good: ceres resize", sum.Day)
+	} else if len(silentDevices) > 0 {
+		fmt.Fprintf(&text, "\n  If they have nothing more to send: ceres sites accept --day %s %s\n  If they have left for good: ceres sites retire --day %[1]s %[2]s",
+			sum.Day, strings.Join(silentDevices, " "))
+	} else if sum.HasRefusedFork {
+		text.WriteString("\n  To do that: ceres sites accept --day " + sum.Day)
 	}
 	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable or still sending, and may hold sheets or corrections%s", sum.UnreachableDevices, &text)
 }
@@ -188,8 +196,9 @@ func reportSum(console *Console, sum *client.Sum) error {
 		}
 	}
 	settledCount := counts[client.SheetCounted] + counts[client.SheetReplaced] + counts[client.SheetWithdrawn] + counts[client.SheetDuplicate]
-	console.printNotice("%s: %d counted, %d replaced, %d withdrawn, %d found twice, %d could not be counted", escapeLine(sum.Prefix),
-		counts[client.SheetCounted], counts[client.SheetReplaced], counts[client.SheetWithdrawn], counts[client.SheetDuplicate], len(sum.Sheets)-settledCount)
+	console.printNotice("%s: %d counted, %d replaced, %d withdrawn, %d found twice, %d could not be counted; as of %s", escapeLine(sum.Prefix),
+		counts[client.SheetCounted], counts[client.SheetReplaced], counts[client.SheetWithdrawn], counts[client.SheetDuplicate], len(sum.Sheets)-settledCount,
+		sum.AsOf.Format(time.DateTime))
 	err := checkSum(sum)
 	if err == nil && len(sum.Sheets) == 0 {
 		return newExitError(exitNotFound, "no sheet's job ID starts with %q; name another day, as in `ceres sum 2027-01-08`", sum.Prefix)

@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/node/identity"
@@ -56,18 +58,18 @@ type Directories struct {
 	view          *placement.View
 	recoveryEpoch model.Epoch
 	// outboxes has the devices of which a directory may have an unsent sheet.
-	outboxes      map[model.DeviceID]model.OutboxState
+	outboxes      map[model.DeviceID]bool
 	problems      []string
 	gaps          []Gap // the result of Export
 	sheets        *sheet.Records
-	resolveSheets func() *sheet.Resolution
+	resolveSheets func() *resolver.Resolution
 }
 
 // OpenDirectories fails if a path is no data directory, or the paths belong to several meshes.
 // A store that cannot be read is a problem of the export.
 func OpenDirectories(paths []string) (*Directories, error) {
-	d := &Directories{meshPaths: map[identity.MeshID]string{}, outboxes: map[model.DeviceID]model.OutboxState{}, sheets: sheet.NewRecords()}
-	d.resolveSheets = sync.OnceValue(func() *sheet.Resolution { return d.sheets.Resolve("") })
+	d := &Directories{meshPaths: map[identity.MeshID]string{}, outboxes: map[model.DeviceID]bool{}, sheets: sheet.NewRecords(false)}
+	d.resolveSheets = sync.OnceValue(func() *resolver.Resolution { return d.sheets.Resolve("") })
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
 		err := d.addDirectory(path)
 		if err != nil {
@@ -104,10 +106,10 @@ func (d *Directories) addDirectory(path string) error {
 	if len(replicas) == 1 && storeErr != nil && keyErr != nil {
 		return fmt.Errorf("%s is not a data directory: %w", path, storeErr)
 	}
-	outboxState := d.readOutbox(path)
+	mayHaveSheets := d.readOutbox(path)
 	for _, paths := range replicas {
 		d.blobDirectories = append(d.blobDirectories, paths.Blobs)
-		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths, outboxState) })
+		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths, mayHaveSheets) })
 		if err != nil {
 			d.addProblem("read %s: %v", paths.Store, err)
 		}
@@ -119,22 +121,19 @@ func (d *Directories) addDirectory(path string) error {
 }
 
 // readOutbox precedes the opening of the store, because the node may be running.
-func (d *Directories) readOutbox(path string) model.OutboxState {
+func (d *Directories) readOutbox(path string) (mayHaveSheets bool) {
 	entries, err := outbox.ReadStoredEntries(path)
 	if err != nil {
 		d.addProblem("read the outbox of %s: %v", path, err)
-		return model.OutboxUnknown
+		return true
 	}
 	if len(entries) > 0 {
 		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, len(entries))
 	}
-	if slices.ContainsFunc(entries, func(entry outbox.Entry) bool { return entry.IsUnsentSheet() }) {
-		return model.OutboxHasSheets
-	}
-	return model.OutboxHasNoSheets
+	return slices.ContainsFunc(entries, func(entry outbox.Entry) bool { return entry.IsUnsentSheet() })
 }
 
-func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, outboxState model.OutboxState) error {
+func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, mayHaveSheets bool) error {
 	storage, err := store.OpenReadOnly(paths.Store)
 	if err != nil {
 		return err
@@ -164,8 +163,8 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 		return err
 	}
 	d.meshPaths[mesh] = dataDirectory
-	if outboxState != model.OutboxHasNoSheets {
-		d.outboxes[device] = outboxState
+	if mayHaveSheets {
+		d.outboxes[device] = true
 	}
 	if view != nil {
 		r.incarnation = view.FindLastIncarnation(device)
@@ -204,7 +203,11 @@ func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer)
 // addResolverInput keeps a job that a sum depends on. With a nil outcome that sum is incomplete.
 func (d *Directories) addResolverInput(merged mergedRecord, outcome *model.Outcome, output []byte) {
 	if sheet.IsResolverInput(merged.ID, merged.Spec.Program) {
-		d.sheets.AddOutcome(merged.ID, merged.spec, outcome, output)
+		if outcome != nil {
+			outcome = new(*outcome)
+			outcome.Output = output
+		}
+		d.sheets.AddJob(&event.Job{ID: merged.ID, Spec: merged.spec, Origin: merged.origin, Outcome: outcome})
 	}
 }
 
@@ -251,11 +254,11 @@ func (d *Directories) mergeMissingDevices() {
 }
 
 // collectOutboxStates takes an empty outbox as evidence only if its directory is no evident backup.
-func (d *Directories) collectOutboxStates() map[model.DeviceID]model.OutboxState {
-	states, proof := map[model.DeviceID]model.OutboxState{}, newProof(d.view, d.recoveryEpoch, d.replicas)
+func (d *Directories) collectOutboxStates() map[model.DeviceID]bool {
+	states, proof := map[model.DeviceID]bool{}, newProof(d.view, d.recoveryEpoch, d.replicas)
 	for _, r := range d.replicas {
 		if proof.isLatest(r) {
-			states[r.device] = model.OutboxHasNoSheets
+			states[r.device] = false
 		}
 	}
 	maps.Copy(states, d.outboxes)
@@ -264,9 +267,9 @@ func (d *Directories) collectOutboxStates() map[model.DeviceID]model.OutboxState
 
 // SumDay returns a day's sum over the jobs that Export has read. Only a device's own directory shows that it has no unsent sheet.
 func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
-	conditions := sheet.Conditions{Outboxes: model.OutboxSurvey{States: d.outboxes, UnnamedCount: 1}}
+	conditions := sheet.MakeConditions(nil, nil, model.Policy{}, d.outboxes)
 	if d.view != nil {
-		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.collectOutboxStates()), Members: d.view.Members, RecoveryEpoch: d.view.Policy.AbandonedBefore}
+		conditions = sheet.MakeConditions(d.view.Members, d.view.Missing.Devices, d.view.Policy, d.collectOutboxStates())
 	}
 	sum, err := d.resolveSheets().SumDay(day, conditions)
 	if err != nil {

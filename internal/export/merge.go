@@ -20,6 +20,7 @@ type recordCopy struct {
 type mergedRecord struct {
 	Entry
 	spec    model.Spec
+	origin  model.Origin
 	outcome *model.Outcome
 	// isBinding means that a client may have received this outcome although the job has another.
 	isBinding bool
@@ -36,7 +37,7 @@ func mergeCopies(copies []recordCopy) []mergedRecord {
 		}
 		index := slices.IndexFunc(outcomes, func(known mergedRecord) bool { return known.outcome.ExecutionID == c.Outcome.ExecutionID })
 		if index < 0 {
-			index, outcomes = len(outcomes), append(outcomes, mergedRecord{Entry: Entry{Job: api.ConvertRecord(c.Record)}, spec: c.Spec, outcome: c.Outcome})
+			index, outcomes = len(outcomes), append(outcomes, mergedRecord{Entry: Entry{Job: api.ConvertRecord(c.Record)}, spec: c.Spec, origin: c.Origin, outcome: c.Outcome})
 		}
 		merged := &outcomes[index]
 		merged.Sources = append(merged.Sources, c.source)

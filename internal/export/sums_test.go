@@ -3,13 +3,13 @@ package export
 import (
 	"testing"
 
-	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestSumUsesOnlyTheCommittedOutcomeOfADecision(t *testing.T) {
 	makeCopy := func(value string, isCurrent bool) recordCopy {
-		job := model.Job{ID: "ceres/site-decision/0", Spec: model.Spec{Program: model.MakeBlobRef(sheet.GetRecordModule()), Input: model.MakeBlobRef([]byte(value))}}
+		job := model.Job{ID: "ceres/site-decision/0", Spec: model.Spec{Program: model.MakeBlobRef(event.GetModule()), Input: model.MakeBlobRef([]byte(value))}}
 		outcome := &model.Outcome{Output: []byte(value), OutputRef: job.Spec.Input}
 		copy(outcome.ExecutionID[:], job.Spec.Input.Digest[:])
 		return recordCopy{Record: &model.Record{Job: job, Outcome: outcome, IsCommitted: true}, isCurrent: isCurrent}
@@ -64,18 +64,18 @@ func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
 	member, departed := view.Members[0], model.MissingDevice{Device: model.DeviceID{200}, Incarnation: 7, AbsentSince: 10}
 	view.Missing.Devices = []model.MissingDevice{departed}
 	for name, test := range map[string]struct {
-		replica  replica
-		expected model.OutboxState
+		replica replica
+		isProof bool
 	}{
-		"current member":            {replica{device: member.Device, history: view.GetHistory()}, model.OutboxHasNoSheets},
-		"backup of a member":        {replica{device: member.Device, incarnation: member.Incarnation}, model.OutboxUnknown},
-		"departed device":           {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 9}}, model.OutboxHasNoSheets},
-		"backup of its last run":    {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 2}}, model.OutboxUnknown},
-		"backup of its earlier run": {replica{device: departed.Device, incarnation: 5, history: model.History{Epoch: 9}}, model.OutboxUnknown},
+		"current member":            {replica{device: member.Device, history: view.GetHistory()}, true},
+		"backup of a member":        {replica{device: member.Device, incarnation: member.Incarnation}, false},
+		"departed device":           {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 9}}, true},
+		"backup of its last run":    {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 2}}, false},
+		"backup of its earlier run": {replica{device: departed.Device, incarnation: 5, history: model.History{Epoch: 9}}, false},
 	} {
 		directories := &Directories{view: view, replicas: []*replica{&test.replica}}
-		if state := directories.collectOutboxStates()[test.replica.device]; state != test.expected {
-			t.Errorf("%s: the state is %d; expected %d", name, state, test.expected)
+		if hasSheets, isKnown := directories.collectOutboxStates()[test.replica.device]; hasSheets || isKnown != test.isProof {
+			t.Errorf("%s: the outbox is known: %t; expected %t", name, isKnown, test.isProof)
 		}
 	}
 }

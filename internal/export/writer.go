@@ -200,6 +200,9 @@ func (w *Writer) ReportSum(sum *client.Sum) {
 	for _, sheet := range sum.Sheets {
 		if sheet.State.IsSettled() {
 			delete(w.failedIDs, sheet.ID)
+			for _, id := range sheet.CopyIDs {
+				delete(w.failedIDs, id)
+			}
 		}
 	}
 }

@@ -35,10 +35,20 @@ func (n *Node) SurveyMembers(ctx context.Context) (membership.Survey, error) {
 	return call(ctx, d, d.core.SurveyMembers)
 }
 
-// SurveyOutboxes returns what the other devices report about their unsent sheets within a few seconds.
-func (n *Node) SurveyOutboxes(ctx context.Context) (model.OutboxSurvey, error) {
+// QueryMembers returns the answers that the members' applications give within a few seconds.
+func (n *Node) QueryMembers(ctx context.Context, request model.Query) (model.QueryResult, error) {
 	d := n.driver.Load()
-	return call(ctx, d, d.core.SurveyOutboxes)
+	return call(ctx, d, func(done func(model.QueryResult)) { d.core.QueryMembers(request, done) })
+}
+
+// SetQueryResponder sets the function that answers queries. It must not block. Until it is set, the device objects to every query.
+func (n *Node) SetQueryResponder(objectsTo func(query string) bool) {
+	n.queryResponder.Store(&objectsTo)
+}
+
+func (n *Node) objectsTo(query string) bool {
+	objectsTo := n.queryResponder.Load()
+	return objectsTo == nil || (*objectsTo)(query)
 }
 
 // GetAuthority returns the public key of the mesh's administrator.

@@ -31,25 +31,3 @@ func TestOutboxSubmitsFromDiskReserve(t *testing.T) {
 		})
 	}
 }
-
-func TestQueuedSheetsAreReportedFromTheStart(t *testing.T) {
-	t.Parallel()
-	mesh := startMesh(t, 3)
-	config := mesh.stopNode(0)
-	config.HasQueuedSheets = true
-	node := mesh.startNode(config)
-	mesh.nodes[0] = node
-	mesh.waitUntilReady()
-	waitUntil(t, func() string {
-		survey, err := mesh.nodes[1].SurveyOutboxes(t.Context())
-		requireNoError(t, err)
-		state := survey.States[node.GetStatus().Device]
-		if state == model.OutboxHasNoSheets {
-			t.Fatal("the restarted device reports no unsent sheets")
-		}
-		if state == model.OutboxUnknown {
-			return "the restarted device has not answered"
-		}
-		return ""
-	})
-}

@@ -175,6 +175,7 @@ type View struct {
 	GroupSize int
 	Members   []*model.Member // sorted by device ID; immutable
 	Policy    model.Policy
+	Missing   []model.MissingDevice // immutable
 	Turnover
 }
 
@@ -185,14 +186,7 @@ func (n *Node) GetView() View {
 	if view == nil {
 		return View{}
 	}
-	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy, Turnover: *d.turnover.Load()}
-}
-
-// SetHasQueuedSheets tells all members whether this device's outbox has unsent sheets.
-func (n *Node) SetHasQueuedSheets(hasQueuedSheets bool) {
-	n.hasQueuedSheets.Store(hasQueuedSheets)
-	d := n.driver.Load()
-	d.loop.post(func() { d.core.SetHasQueuedSheets(n.hasQueuedSheets.Load()) })
+	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy, Missing: view.Missing.Devices, Turnover: *d.turnover.Load()}
 }
 
 // SetAcceptingJobs sets whether this device runs jobs, also after a restart.

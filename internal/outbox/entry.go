@@ -18,7 +18,7 @@ type Entry struct {
 	FileName   string // for the job's origin
 	// Sheet is set for a sheet, which the node's own tally reads, so Spec has no
 	// program. Its Rejection is why it does not count, and ends once that is settled.
-	Sheet *client.SheetOptions
+	Sheet *sheet.Draft
 	progress
 	// Failure is this device's own error in the latest attempt, such as a failed read. The entry stays queued.
 	Failure string
@@ -26,10 +26,8 @@ type Entry struct {
 	LacksHeader bool
 
 	fileName  string
-	sequence  uint64
+	sequence  uint64 // orders the sheets of one outbox
 	queueTime time.Time
-	dayDoubt  string      // see sheet.Queued
-	epoch     model.Epoch // see sheet.Queued
 }
 
 // progress is what the attempts to submit an entry have decided. The entry's file holds it.
@@ -45,12 +43,10 @@ type progress struct {
 	IsSaved bool `json:",omitempty"`
 	// SavedID is the ID of that sheet.
 	SavedID string `json:",omitempty"`
-	// Repetition is set if the sheet was queued again since its last result.
-	Repetition *repetition `json:",omitempty"`
 }
 
 // IsUnsentSheet reports whether a day's sum may depend on the entry, and cannot learn of it from the mesh.
-// Heartbeats, this device's sums and exports of its data directory all use this rule.
+// Queries, this device's sums and exports of its data directory all use this rule.
 func (e *Entry) IsUnsentSheet() bool {
 	return !e.IsSaved && (e.LacksHeader || e.Sheet != nil || sheet.IsResolverInput(e.ID, e.Spec.Program.Digest.String()))
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -17,13 +18,10 @@ import (
 
 func (meshDevice) ClaimDiskSpace(int64) error { return nil }
 
-// reportingDevice has testProgram, and keeps the flag of its heartbeats.
+// reportingDevice has testProgram.
 type reportingDevice struct {
 	meshDevice
-	hasQueuedSheets atomic.Bool
 }
-
-func (d *reportingDevice) SetHasQueuedSheets(value bool) { d.hasQueuedSheets.Store(value) }
 
 func (d *reportingDevice) OpenProgram(digest model.Digest) (io.ReadCloser, error) {
 	if digest == testProgram.Digest {
@@ -52,7 +50,6 @@ func (f *faultFixture) requireNoError(err error) {
 }
 
 func (f *faultFixture) restartOutbox() {
-	f.mesh.hasQueuedSheets.Store(false)
 	f.Outbox = openOutbox(f.t, f.directory, f.mesh)
 }
 
@@ -86,10 +83,11 @@ func (f *faultFixture) addJobWithFloods() {
 
 func (f *faultFixture) requireUnsentSheets(expected bool) {
 	f.t.Helper()
-	if reported := f.mesh.hasQueuedSheets.Load(); reported != expected {
-		f.t.Fatalf("heartbeats report unsent sheets: %v; expected %v for %+v", reported, expected, f.List())
+	if result, _ := f.mesh.QueryMembers(f.t.Context(), model.Query{Text: "unsent"}); result.Objections[f.mesh.ID] != expected {
+		f.t.Fatalf("a query reports unsent sheets: %v; expected %v for %+v", !expected, expected, f.List())
 	}
-	if stored := HasUnsentSheets(filepath.Dir(f.directory)); stored != expected {
+	entries, err := ReadStoredEntries(filepath.Dir(f.directory))
+	if stored := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsUnsentSheet() }); err != nil || stored != expected {
 		f.t.Fatalf("the directory has unsent sheets: %v; expected %v", stored, expected)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -21,12 +22,14 @@ import (
 // input. The header's digests verify the input and the program file.
 const (
 	formatVersion = 1
-	// sheetFormatVersion adds header.Sheet, without which a release that knows only version 1 would count the sheet again.
-	sheetFormatVersion = 2
+	// Version 2 added header.OldSheet.
+
 	// parametersFormatVersion adds header.Parameters, without which a release would submit another job.
 	parametersFormatVersion = 3
 	// progressFormatVersion adds header.Progress, without which a release would submit a rejected job, or another one.
 	progressFormatVersion = 4
+	// draftFormatVersion adds header.Draft.
+	draftFormatVersion = 5
 	// maxStoredRejectionLength, in characters, keeps a header below maxHeaderSize.
 	maxStoredRejectionLength = 2000
 	maxHeaderSize            = 64 << 10
@@ -35,23 +38,25 @@ const (
 )
 
 type header struct {
-	Version    int
-	ID         string
-	Spec       model.Spec
-	Sheet      *queuedSheet      `json:",omitempty"`
-	Parameters client.Parameters `json:",omitzero"`
-	FileName   string            `json:",omitempty"`
-	Time       time.Time         `json:",omitzero"`
-	Progress   progress          `json:",omitzero"`
+	Version  int
+	ID       string
+	Spec     model.Spec
+	Draft    *sheet.Draft `json:",omitempty"`
+	Sequence uint64       `json:",omitempty"`
+	// OldSheet is only read.
+	OldSheet   *oldSheet        `json:"Sheet,omitempty"`
+	Parameters storedParameters `json:",omitzero"`
+	FileName   string           `json:",omitempty"`
+	Time       time.Time        `json:",omitzero"`
+	Progress   progress         `json:",omitzero"`
 }
 
-type queuedSheet struct {
-	client.SheetOptions
-	// Sequence orders the sheets of one outbox, because a correction must follow the sheet that it replaces.
-	Sequence uint64
-	DayDoubt string      `json:",omitempty"`
-	Time     time.Time   `json:",omitzero"`
-	Epoch    model.Epoch `json:",omitempty"`
+// storedParameters has the fields of client.Parameters, under names that a change of the API leaves alone.
+type storedParameters struct {
+	Arguments         []string          `json:"arguments,omitempty"`
+	Environment       map[string]string `json:"environment,omitempty"`
+	SharedInputs      []string          `json:"shared,omitempty"`
+	NeedsVerification bool              `json:"verify,omitempty"`
 }
 
 func formatJobFileName(id string) string {
@@ -64,17 +69,16 @@ func formatProgramFileName(program model.BlobRef) string {
 }
 
 func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
-	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec, Parameters: entry.Parameters, FileName: entry.FileName, Time: entry.queueTime}
+	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec, Parameters: storedParameters(entry.Parameters), FileName: entry.FileName, Time: entry.queueTime}
 	if entry.Parameters.HasParameters() {
 		fields.Version = parametersFormatVersion
 	}
-	if entry.Sheet != nil {
-		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.dayDoubt, entry.queueTime, entry.epoch}
-	}
-	fields.Progress.Repetition = entry.Repetition // needs no new version, because a release that ignores it sends the same sheet
 	if entry.Rejection != "" || entry.SharedDigests != nil {
 		fields.Version, fields.Progress = progressFormatVersion, entry.progress
 		fields.Progress.Rejection = fmt.Sprintf("%.*s", maxStoredRejectionLength, entry.Rejection)
+	}
+	if entry.Sheet != nil {
+		fields.Version, fields.Draft, fields.Sequence = draftFormatVersion, entry.Sheet, entry.sequence
 	}
 	encoded, err := json.Marshal(fields)
 	return append(formatHeaderLine(encoded), input...), err
@@ -96,8 +100,8 @@ func decodeHeader(fileName string, content io.Reader) (header, error) {
 		return header{}, errors.New("header checksum mismatch")
 	case err != nil:
 		return header{}, fmt.Errorf("decode header: %w", err)
-	case decoded.Version < formatVersion || decoded.Version > progressFormatVersion:
-		return header{}, fmt.Errorf("format version is %d; expected %d to %d", decoded.Version, formatVersion, progressFormatVersion)
+	case decoded.Version < formatVersion || decoded.Version > draftFormatVersion:
+		return header{}, fmt.Errorf("format version is %d; expected %d to %d", decoded.Version, formatVersion, draftFormatVersion)
 	case formatJobFileName(decoded.ID) != fileName:
 		return header{}, errors.New("job ID does not match the file name")
 	}
@@ -121,12 +125,11 @@ func readEntry(directory, fileName string) Entry {
 		return Entry{ID: fileName, fileName: fileName, LacksHeader: true, progress: progress{Rejection: rejection}}
 	}
 	entry := Entry{
-		ID: decoded.ID, Spec: decoded.Spec, Parameters: decoded.Parameters, FileName: decoded.FileName,
-		progress: decoded.Progress, fileName: fileName, queueTime: decoded.Time,
+		ID: decoded.ID, Spec: decoded.Spec, Parameters: client.Parameters(decoded.Parameters), FileName: decoded.FileName,
+		progress: decoded.Progress, fileName: fileName, queueTime: decoded.Time, Sheet: decoded.Draft, sequence: decoded.Sequence,
 	}
-	if decoded.Sheet != nil {
-		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
-		entry.dayDoubt, entry.epoch = decoded.Sheet.DayDoubt, decoded.Sheet.Epoch
+	if old := decoded.OldSheet; old != nil {
+		entry.Sheet, entry.sequence, entry.queueTime = old.convert(decoded.ID), old.Sequence, old.Time
 	}
 	return entry
 }

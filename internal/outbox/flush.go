@@ -66,11 +66,13 @@ func (o *Outbox) reportQueuedSheets() {
 	defer o.mutex.Unlock()
 	for _, entry := range o.entries {
 		if entry.IsUnsentSheet() {
-			o.device.SetHasQueuedSheets(true)
+			o.hasUnsentSheets.Store(true)
 			return
 		}
 	}
-	o.device.SetHasQueuedSheets(false)
+	if o.hasUnsentSheets.Swap(false) {
+		o.sheets.Wake()
+	}
 }
 
 func (o *Outbox) listQueuedEntries(isSelected func(*Entry) bool) []*Entry {

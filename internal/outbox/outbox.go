@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -49,7 +50,6 @@ var (
 type Device interface {
 	shared.Device
 	sheet.Device
-	SetHasQueuedSheets(hasQueuedSheets bool)
 	ClaimDiskSpace(size int64) error
 }
 
@@ -69,26 +69,26 @@ type Outbox struct {
 	programReferences map[model.BlobRef]int
 	size              int64
 	lastSequence      uint64
+	// initialSequence is the highest of the entries that Open has read.
+	initialSequence uint64
 
 	// Changing entries, or the progress or Failure of one, needs both mutexes, and reading either.
 	mutex   sync.Mutex
 	entries map[string]*Entry
 
-	// unattemptedIDs holds the IDs of the sheets' entries that this process has added since the start of its latest flush.
-	unattemptedIDs sync.Map
+	hasUnsentSheets atomic.Bool
 }
 
 // Open loads the outbox in directory, which it creates if necessary.
 func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error) {
 	device = &priorityDevice{Device: device}
 	o := &Outbox{
-		directory: directory, device: device, sheets: sheet.NewService(device), shared: shared.NewService(device), logger: logger, retryInterval: time.Second,
+		directory: directory, device: device, shared: shared.NewService(device), logger: logger, retryInterval: time.Second,
 		added:             make(chan struct{}, 1),
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
 	}
 	o.closures = closure.NewService(device, o.shared)
-	o.sheets.ListUnsentIDs = o.listUnsentSheetIDs
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -98,9 +98,11 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 	}
 	for _, entry := range readEntries(directory, files) {
 		o.lastSequence = max(o.lastSequence, entry.sequence)
+		o.initialSequence = o.lastSequence
 		o.insertEntry(&entry)
 	}
-	o.reportQueuedSheets()
+	o.hasUnsentSheets.Store(slices.ContainsFunc(o.List(), func(entry Entry) bool { return entry.IsUnsentSheet() }))
+	o.sheets = sheet.NewService(device, sheet.Config{StatePath: filepath.Join(directory, senderFileName), HasUnsentSheets: o.hasUnsentSheets.Load})
 	// A crash can leave a temporary file, or a program without its job file.
 	for _, file := range files {
 		if suffix := filepath.Ext(file.Name()); suffix == atomicfile.TemporarySuffix || isExpiredTombstone(file) || (suffix == programSuffix && len(o.entries) == 0) {
@@ -341,7 +343,7 @@ func (o *Outbox) Remove(id string) error {
 		return fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
 	defer o.reportQueuedSheets()
-	o.writeTombstone(entry.getQueuedID())
+	o.writeTombstone(entry.ID)
 	return o.deleteEntry(entry)
 }
 

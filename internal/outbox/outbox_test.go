@@ -43,7 +43,7 @@ func newFakeDevice() *fakeDevice {
 	return &fakeDevice{module: testModule, causes: map[string]model.Cause{}, savedInputs: map[string]string{}, onSubmit: func() {}}
 }
 
-func (*fakeDevice) SetHasQueuedSheets(bool) {}
+func (*fakeDevice) SetQueryResponder(func(string) bool) {}
 
 func (*fakeDevice) ClaimDiskSpace(int64) error { return nil }
 

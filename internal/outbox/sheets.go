@@ -24,100 +24,54 @@ const (
 	unsettledRetryInterval = time.Minute
 	// sheetWait is how long one attempt waits for tally's outcome.
 	sheetWait = 5 * time.Second
+	// senderFileName holds whether the sums of other devices wait for this one.
+	senderFileName = "sender.json"
 )
 
 // GetSheetService returns the service that sends the queued sheets.
 func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
-// AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
-// or a question about the day that options name. A repetition with equal bytes and options adds no entry.
-func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submittedOn string) (client.Sheet, error) {
-	day, dated := o.sheets.GuessDay(options), options
-	dated.Day = cmp.Or(options.Day, submittedOn, day.Day)
-	sheetID, err := sheet.DeriveID(dated, content)
-	if err != nil || options.Day != "" && options.Replaces == "" && day.Doubt != "" {
-		return client.Sheet{ID: sheetID, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, err
+// AddSheet is Add for a sheet. It returns the state queued with the ID of the sheet's job, or a
+// question about the day that the submission names. It adds no entry if an unsent one says the same.
+func (o *Outbox) AddSheet(submission client.SheetSubmission) (client.Sheet, error) {
+	draft, question, err := o.sheets.MakeDraft(submission)
+	if err != nil || question != nil {
+		return *cmp.Or(question, &client.Sheet{}), err
 	}
-	options.ConfirmsDay = options.Day != "" // that day may be long past when the mesh returns
-	queued := client.Sheet{ID: sheetID, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"}
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
-	ref := model.MakeBlobRef(content)
-	if err := o.repairSheets(sheetID, ref, content); err != nil {
-		return queued, err
-	}
-	equal := o.findEqualEntry(sheetID, ref, options)
-	if equal != nil && equal.Sheet.Replaces != "" {
-		return queued, nil
-	}
-	if equal != nil && !equal.IsSaved {
-		return queued, o.recordRepetition(equal, repetition{options, day.Doubt, time.Now(), o.device.GetView().Epoch}, content)
-	}
-	if err := o.checkRemoval(sheetID, options.IsDelayed); err != nil {
-		return queued, err
-	}
-	id := sheetID
-	if existing := o.entries[id]; existing != nil && existing.Sheet == nil {
-		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
-	} else if equal != nil { // Its sheet may have been assigned to another day since, and only a new entry can then be another sheet.
-		id = equal.ID
-	} else if existing != nil { // The content is queued again with an answer, as a repair, or as a correction that restores it.
-		id = fmt.Sprintf("%s+%d", id, o.lastSequence)
-	}
-	o.lastSequence++
 	entry := &Entry{
-		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence,
-		queueTime: time.Now(), dayDoubt: day.Doubt, epoch: o.device.GetView().Epoch,
+		ID: draft.ID, Spec: model.Spec{Input: model.MakeBlobRef(submission.Content)}, Sheet: &draft,
+		fileName: formatJobFileName(draft.ID), sequence: o.lastSequence + 1, queueTime: draft.Event.Time,
 	}
-	o.unattemptedIDs.Store(id, true)
-	_, err = o.storeEntry(entry, nil, content)
+	queued := client.Sheet{ID: draft.ID, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"}
+	existing := cmp.Or(o.entries[draft.ID], o.findEqualEntry(entry))
+	// The mesh may have an entry from before the start, and an equal delivery is another one if that was assigned since.
+	mayBeOther := existing != nil && existing.ID != draft.ID && draft.Event.IsDelivery && existing.sequence <= o.initialSequence
+	if existing == nil || mayBeOther {
+		if err = o.checkRemoval(draft.ID, submission.IsDelayed); err == nil {
+			o.lastSequence++
+			_, err = o.storeEntry(entry, nil, submission.Content)
+		}
+		if existing == nil || !errors.Is(err, node.ErrDiskFull) {
+			return queued, err
+		}
+	}
+	if existing.Sheet == nil || existing.Spec.Input != entry.Spec.Input {
+		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, draft.ID)
+	}
+	queued.ID, queued.Repeated = existing.Sheet.ID, existing.ID != draft.ID
+	_, err = o.repairEntry(existing, nil, submission.Content)
 	return queued, err
 }
 
-// findEqualEntry returns an entry that has the whole effect of queueing the input ref with options, or nil. It prefers one that is not saved.
-// The ID does not prove that, because its fingerprint ignores empty lines, and tally does not. It needs diskMutex.
-func (o *Outbox) findEqualEntry(sheetID string, ref model.BlobRef, options client.SheetOptions) (equal *Entry) {
+// findEqualEntry returns an unsent entry with the file, the day and the options of added, or nil.
+// A correction may restore an earlier version, so it equals only the latest entry. It needs diskMutex.
+func (o *Outbox) findEqualEntry(added *Entry) *Entry {
 	for _, entry := range o.entries {
-		if entry.Sheet == nil || entry.Spec.Input != ref || entry.getQueuedID() != sheetID || equal != nil && entry.IsSaved {
-			continue
-		}
-		queuedOptions := *entry.Sheet
-		queuedOptions.IsDelayed = queuedOptions.IsDelayed || options.IsDelayed // a request that is not delayed may override more
-		// A correction has the ID of its target's first day, but may count on another.
-		if hasNoOptions(options) && queuedOptions.Replaces == "" || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
-			equal = entry
-		}
-	}
-	return equal
-}
-
-// getQueuedID returns the ID that Add or AddSheet has returned for the entry.
-func (e *Entry) getQueuedID() string {
-	if index := strings.LastIndexAny(e.ID, "+@"); e.Sheet != nil && index >= 0 && e.ID[index] == '+' {
-		return e.ID[:index]
-	}
-	return e.ID
-}
-
-// listUnsentSheetIDs returns the IDs that AddSheet has returned for the sheets that a flush has yet to save.
-func (o *Outbox) listUnsentSheetIDs() (ids []string) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, entry := range o.entries {
-		if entry.Sheet != nil && !entry.IsSaved {
-			ids = append(ids, entry.getQueuedID())
-		}
-	}
-	return ids
-}
-
-// repairSheets repairs the entries of a sheet, one for each time that it was queued with other options. It needs diskMutex.
-func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte) error {
-	for _, entry := range slices.Collect(maps.Values(o.entries)) {
-		if entry.Sheet != nil && entry.Spec.Input == ref && entry.getQueuedID() == sheetID {
-			if _, err := o.repairEntry(entry, nil, content); err != nil {
-				return err
-			}
+		if entry.Sheet != nil && !entry.IsSaved && entry.Spec.Input == added.Spec.Input && entry.Sheet.Event.Day == added.Sheet.Event.Day &&
+			entry.Sheet.GetOptions() == added.Sheet.GetOptions() && (added.Sheet.Event.Sheet == "" || entry.sequence == o.lastSequence) {
+			return entry
 		}
 	}
 	return nil
@@ -127,9 +81,7 @@ func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte)
 func (o *Outbox) flushSheets(ctx context.Context, includesUnsettled bool) {
 	group, ctx := errgroup.WithContext(markSheetFlush(ctx))
 	group.SetLimit(maxConcurrentSubmissions)
-	groups := o.groupSheets(includesUnsettled)
-	o.unattemptedIDs.Clear() // after groupSheets, so that it keeps no entry of groups
-	for _, entries := range groups {
+	for _, entries := range o.groupSheets(includesUnsettled) {
 		group.Go(func() error {
 			for _, entry := range entries {
 				hasResult, err := o.flushSheet(ctx, entry)
@@ -159,34 +111,37 @@ func (o *Outbox) groupSheets(includesUnsettled bool) map[string][]*Entry {
 	return groups
 }
 
+// sendSheet reads the state of a sheet that the entry has saved, and sends it if the mesh lacks it.
+func (o *Outbox) sendSheet(ctx context.Context, entry *Entry) (id string, result client.Sheet, err error) {
+	if entry.IsSaved {
+		id = cmp.Or(entry.SavedID, entry.Sheet.ID)
+		if result, err = o.sheets.Get(ctx, id); !errors.Is(err, client.CodeNotFound) {
+			return id, result, err
+		}
+	}
+	content, err := readBlob(filepath.Join(o.directory, entry.fileName), entry.Spec.Input)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return "", result, err
+	}
+	return o.sheets.SendDraft(ctx, *entry.Sheet, content, sheetWait)
+}
+
 // flushSheet deletes the entry only once its sheet is settled, so that the outbox shows every other result.
 func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, err error) {
-	content, err := readBlob(filepath.Join(o.directory, entry.fileName), entry.Spec.Input)
-	var result client.Sheet
-	err = cmp.Or(ctx.Err(), err)
-	if err == nil {
-		queued := sheet.Queued{
-			ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime, Doubt: entry.dayDoubt, Epoch: entry.epoch, SavedID: entry.SavedID,
-		}
-		result, err = o.sheets.SendQueued(ctx, client.SheetSubmission{SheetOptions: *entry.Sheet, Content: content, Wait: sheetWait}, queued)
-	}
+	id, result, err := o.sendSheet(ctx, entry)
 	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
 	switch {
 	case isUnavailable:
 		return false, checkCause(unavailable.Answer)
 	case errors.Is(err, client.CodeTimeout), errors.Is(err, node.ErrOutputUnavailable), result.State == client.SheetPending:
 		return false, nil
-	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeNotFound), errors.Is(err, client.CodeInvalidRequest):
+	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeInvalidRequest):
 		err = o.rejectEntry(entry, progress{Rejection: err.Error(), IsCorrupt: errors.Is(err, errCorrupt)})
 	case err != nil:
-	case entry.Repetition != nil && result.AssignedDay != "":
-		if entry, err = o.requeueRepetition(entry, content); err == nil {
-			return o.flushSheet(ctx, entry)
-		}
 	case result.State.IsSettled(), result.Day == client.NoDay:
 		err = o.finishEntry(entry)
 	default:
-		err = o.rejectEntry(entry, progress{Rejection: result.ID + ": " + result.Reason, IsSaved: true, SavedID: result.ID})
+		err = o.rejectEntry(entry, progress{Rejection: result.ID + ": " + result.Reason, IsSaved: true, SavedID: id})
 	}
 	return err == nil, err
 }

@@ -2,35 +2,64 @@ package outbox
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/event/eventtest"
 	"cepheid.example/ceres/internal/crew/shared/sharedtest"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 type meshDevice struct {
-	*sheettest.SharedMesh
+	*sheettest.Device
 	*sharedtest.Catalog
 }
 
 func newMeshDevice() meshDevice {
-	return meshDevice{&sheettest.SharedMesh{Mesh: sheettest.NewMesh()}, &sharedtest.Catalog{}}
+	mesh := sheettest.NewMesh(eventtest.NewMesh())
+	runTally := mesh.RunProgram
+	mesh.RunProgram = func(spec model.Spec, input []byte) *model.Outcome {
+		if spec.Program.Size < 1024 { // a program that copies a shared file
+			return eventtest.MakeOutcome(input)
+		}
+		return runTally(spec, input)
+	}
+	return meshDevice{mesh.AddDevice(), &sharedtest.Catalog{}}
 }
 
-func (meshDevice) SetHasQueuedSheets(bool) {}
+func (meshDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
+	return nil, node.ErrUnknownProgram
+}
+
+func (meshDevice) IsGroupMember(model.Shard) bool { return false }
+
+func newService(device meshDevice) *sheet.Service {
+	return sheet.NewService(device.AddDevice(), sheet.Config{HasUnsentSheets: func() bool { return false }})
+}
+
+func decideSheet(t *testing.T, outbox *Outbox, command resolver.Command) {
+	t.Helper()
+	command.SeenCount = resolver.AnyCount
+	if _, err := outbox.sheets.Decide(t.Context(), command); err != nil {
+		t.Fatal(err)
+	}
+}
 
 func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row string) string {
 	t.Helper()
-	queued, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"), "")
+	queued, err := outbox.AddSheet(client.SheetSubmission{SheetOptions: options, Content: []byte(sheettest.Header + row + "\n"), Token: client.GenerateToken()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +68,7 @@ func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row str
 
 func requireCountedOutputs(t *testing.T, device meshDevice, expectedRows ...string) {
 	t.Helper()
-	sum, _, err := sheet.NewService(device).Sum(t.Context(), "", "tally/")
+	sum, _, err := newService(device).Sum(t.Context(), "", "tally/")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,13 +109,12 @@ func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
 
 func TestQueuedSheetKeepsTheDoubtAboutItsDay(t *testing.T) {
 	directory, device := t.TempDir(), newMeshDevice()
-	day := []byte(`{"id":"2099-01-01"}`)
-	device.SetJob("ceres/day/0", model.MakeBlobRef(sheet.GetRecordModule()).Digest.String(), "", &model.Outcome{Output: day, OutputRef: model.MakeBlobRef(day)})
+	device.AddDevice().SetQueryResponder(func(string) bool { return true })
 	outbox := openOutbox(t, directory, device)
 	today, err := outbox.GetSheetService().GetToday(t.Context())
-	id := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
-	if doubt := openOutbox(t, directory, device).entries[id].dayDoubt; err != nil || doubt == "" || doubt != today.Doubt {
-		t.Errorf("dayDoubt is %q, %v after a restart; expected %q", doubt, err, today.Doubt)
+	id := addSheet(t, openOutbox(t, directory, device), client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	if doubt := openOutbox(t, directory, device).entries[id].Sheet.Event.Reason; err != nil || doubt == "" || doubt != today.Doubt {
+		t.Errorf("the doubt is %q, %v after a restart; expected %q", doubt, err, today.Doubt)
 	}
 }
 
@@ -102,11 +130,8 @@ func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 		t.Fatalf("entries are %+v; expected tally's reason and the question", entries)
 	}
 
-	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit, sheet.AnyCount, sheet.Answer{})
-	_, withdrawErr := outbox.sheets.Withdraw(t.Context(), rejected, sheet.AnyCount)
-	if confirmErr != nil || withdrawErr != nil {
-		t.Fatal(confirmErr, withdrawErr)
-	}
+	decideSheet(t, outbox, resolver.Command{Action: resolver.ActionConfirm, ID: edit})
+	decideSheet(t, outbox, resolver.Command{Action: resolver.ActionWithdraw, ID: rejected})
 	outbox.flushSheets(t.Context(), true)
 	requireCounts(t, outbox, 0, 0)
 	requireCountedOutputs(t, device, "A,Rice,100,kg", "A,Rice,80,kg")
@@ -117,11 +142,11 @@ func TestQueuedAnswersApplyInOrder(t *testing.T) {
 	outbox := openOutbox(t, t.TempDir(), device)
 	first := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
 	second := addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
-	addSheet(t, outbox, client.SheetOptions{Replaces: second}, "A,Rice,100,kg")
-	addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
+	third := addSheet(t, outbox, client.SheetOptions{Replaces: second}, "A,Rice,100,kg")
+	addSheet(t, outbox, client.SheetOptions{Replaces: third}, "A,Rice,80,kg")
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,5,kg")
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv", IsSeparate: true}, "A,Rice,5,kg")
-	mistyped, err := outbox.AddSheet(client.SheetOptions{Day: "2001-01-01"}, nil, "")
+	mistyped, err := outbox.AddSheet(client.SheetSubmission{SheetOptions: client.SheetOptions{Day: "2001-01-01"}})
 	if err != nil || mistyped.Question != client.QuestionUnknownDay {
 		t.Fatalf("AddSheet returned %+v, %v; expected the question %s", mistyped, err, client.QuestionUnknownDay)
 	}
@@ -151,50 +176,36 @@ func TestQueuedRepairOfAnEmptyLineIsKept(t *testing.T) {
 	}
 }
 
-func TestQueuedSheetKeepsItsEpochAndItsSavedID(t *testing.T) {
+func TestQueuedSheetKeepsItsSavedID(t *testing.T) {
 	directory, device := t.TempDir(), newMeshDevice()
-	device.Epoch = 7
 	outbox := openOutbox(t, directory, device)
 	id := addSheet(t, outbox, client.SheetOptions{Name: "bad.csv"}, "A,Rice,many,kg")
 	outbox.flushSheets(t.Context(), true)
-	if entry := openOutbox(t, directory, device).entries[id]; entry.epoch != device.Epoch || entry.SavedID != id {
-		t.Errorf("the entry is %+v after a restart; expected epoch %d and SavedID %q", entry, device.Epoch, id)
+	if entry := openOutbox(t, directory, device).entries[id]; entry.SavedID != id {
+		t.Errorf("the entry is %+v after a restart; expected SavedID %q", entry, id)
 	}
 }
 
 func TestSavedEntryDoesNotAbsorbAnEqualDelivery(t *testing.T) {
-	for _, isAssigned := range []bool{false, true} {
-		directory, device := t.TempDir(), newMeshDevice()
-		outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
-		addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
-		outbox.flushSheets(t.Context(), false)
-		id := addSheet(t, outbox, options, "A,Rice,500,kg")
-		outbox.flushSheets(t.Context(), false)
-		requireCounts(t, outbox, 0, 1)
-		if isAssigned {
-			if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
-				t.Fatal(err)
-			}
-		}
-		addSheet(t, outbox, options, "A,Rice,500,kg")
-		addSheet(t, outbox, options, "A,Rice,500,kg")
-		outbox = openOutbox(t, directory, device)
-		requireCounts(t, outbox, 1, 0)
-		outbox.flushSheets(t.Context(), true)
-		requireCounts(t, outbox, 0, 1)
-		if savedID := outbox.List()[0].SavedID; (savedID != id) != isAssigned {
-			t.Errorf("with isAssigned=%t, the entry %q is saved as %q; expected another ID only after an assignment", isAssigned, id, savedID)
-		}
+	outbox, options := openOutbox(t, t.TempDir(), newMeshDevice()), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
+	outbox.flushSheets(t.Context(), false)
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), false)
+	requireCounts(t, outbox, 0, 1)
+	assignSheet(t, outbox, id)
+	if otherID := addSheet(t, outbox, options, "A,Rice,500,kg"); otherID == id {
+		t.Fatalf("the equal delivery has the ID %q of the assigned one", id)
 	}
+	outbox.flushSheets(t.Context(), true)
+	requireSums(t, outbox, id, "500", "20 undecided")
 }
 
 const assignedDay = "2020-01-01"
 
 func assignSheet(t *testing.T, outbox *Outbox, id string) {
 	t.Helper()
-	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, assignedDay); err != nil {
-		t.Fatal(err)
-	}
+	decideSheet(t, outbox, resolver.Command{Action: resolver.ActionAssign, ID: id, Day: assignedDay})
 }
 
 // describeSum returns the total of the only item of day, followed by the states of its unsettled sheets.
@@ -228,9 +239,7 @@ func requireSums(t *testing.T, outbox *Outbox, id string, expectedSums ...string
 func confirmOnlyEntry(t *testing.T, outbox *Outbox) {
 	t.Helper()
 	requireCounts(t, outbox, 0, 1)
-	if _, err := outbox.sheets.Confirm(t.Context(), outbox.List()[0].SavedID, sheet.AnyCount, sheet.Answer{}); err != nil {
-		t.Fatal(err)
-	}
+	decideSheet(t, outbox, resolver.Command{Action: resolver.ActionConfirm, ID: outbox.List()[0].SavedID})
 	outbox.flushSheets(t.Context(), true)
 	requireCounts(t, outbox, 0, 0)
 }
@@ -252,7 +261,6 @@ func TestInterruptedFlushAbsorbsNoEqualDelivery(t *testing.T) {
 		requireCounts(t, outbox, 1, 0)
 		addSheet(t, outbox, options, "A,Rice,500,kg")
 		outbox = openOutbox(t, snapshotDirectory, device)
-		requireCounts(t, outbox, 1, 0)
 		outbox.flushSheets(t.Context(), true)
 		if !isAssigned {
 			requireCounts(t, outbox, 0, 0)
@@ -265,7 +273,7 @@ func TestInterruptedFlushAbsorbsNoEqualDelivery(t *testing.T) {
 	}
 }
 
-func TestResultEndsTheRepetitionOfAnEntry(t *testing.T) {
+func TestRepetitionOfAnUnsentEntryIsOneSheet(t *testing.T) {
 	directory, device := t.TempDir(), newMeshDevice()
 	outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
@@ -274,16 +282,14 @@ func TestResultEndsTheRepetitionOfAnEntry(t *testing.T) {
 	addSheet(t, outbox, options, "A,Rice,500,kg")
 	outbox.flushSheets(t.Context(), false)
 	requireCounts(t, outbox, 0, 1)
-	device.DeviceNumber++
 	assignSheet(t, outbox, id)
-	device.DeviceNumber--
 	outbox = openOutbox(t, directory, device)
 	outbox.flushSheets(t.Context(), true)
 	requireCounts(t, outbox, 0, 0)
 	requireSums(t, outbox, id, "500", "20")
 }
 
-// queueCorrectionAndEqualSheet assigns a sheet to assignedDay, and queues a correction and a sheet with equal content. It returns the ID of both.
+// queueCorrectionAndEqualSheet assigns a sheet to assignedDay, and queues a correction and a sheet with equal content. It returns the ID of the correction.
 func queueCorrectionAndEqualSheet(t *testing.T, outbox *Outbox) string {
 	t.Helper()
 	options := client.SheetOptions{Name: "waybill.csv"}
@@ -296,82 +302,71 @@ func queueCorrectionAndEqualSheet(t *testing.T, outbox *Outbox) string {
 	return correctionID
 }
 
-func TestQueuedCorrectionAbsorbsNoEqualSheet(t *testing.T) {
+func TestQueuedCorrectionAndEqualSheetCountOnce(t *testing.T) {
 	outbox := openOutbox(t, t.TempDir(), newMeshDevice())
 	id := queueCorrectionAndEqualSheet(t, outbox)
 	requireCounts(t, outbox, 2, 0)
 	outbox.flushSheets(t.Context(), true)
-	requireSums(t, outbox, id, "450", "0 undecided")
-	confirmOnlyEntry(t, outbox)
-	requireSums(t, outbox, id, "450", "450")
+	requireCounts(t, outbox, 0, 0)
+	requireSums(t, outbox, id, "450", "0")
 }
 
-// The last request is meant for the correction, but equals one to correct the equal sheet.
-func TestKnownBugCorrectionOfAnIDThatWasQueuedTwiceWaits(t *testing.T) {
+func TestQueuedCorrectionOfACorrectionFindsItBesideAnEqualSheet(t *testing.T) {
 	outbox := openOutbox(t, t.TempDir(), newMeshDevice())
 	id := queueCorrectionAndEqualSheet(t, outbox)
 	addSheet(t, outbox, client.SheetOptions{Name: "waybill.csv", Replaces: id}, "A,Rice,400,kg")
 	outbox.flushSheets(t.Context(), true)
-	var violation error
-	if sum := describeSum(t, outbox, assignedDay); sum != "400" {
-		violation = fmt.Errorf("the sum of %s is %q; expected 400", assignedDay, sum)
-		requireSums(t, outbox, id, "450 undecided", "0 undecided undecided")
-	}
-	knownbug.Expect(t, violation)
+	requireSums(t, outbox, id, "400", "0")
 }
 
-func TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet(t *testing.T) {
-	device := newMeshDevice()
-	outbox, options := openOutbox(t, t.TempDir(), device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
-	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
+func TestRetryBeforeAnAssignmentIsNoSecondSheet(t *testing.T) {
+	outbox := openOutbox(t, t.TempDir(), newMeshDevice())
+	submission := client.SheetSubmission{
+		SheetOptions: client.SheetOptions{Name: "waybill.csv", IsDelivery: true}, Content: []byte(sheettest.Header + "A,Rice,500,kg\n"), Token: client.GenerateToken(),
+	}
+	queued, _ := outbox.AddSheet(submission)
 	outbox.flushSheets(t.Context(), false)
-	id := addSheet(t, outbox, options, "A,Rice,500,kg")
-	outbox.flushSheets(t.Context(), false)
-	requireCounts(t, outbox, 0, 1)
-	addSheet(t, outbox, options, "A,Rice,500,kg")
-	device.DeviceNumber++
-	if _, err := sheet.NewService(device).Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+	if _, err := outbox.AddSheet(submission); err != nil {
 		t.Fatal(err)
 	}
-	device.DeviceNumber--
+	assignSheet(t, outbox, queued.ID)
 	outbox.flushSheets(t.Context(), true)
-	var violation error
-	if entries := outbox.List(); len(entries) > 0 && entries[0].SavedID != id {
-		violation = fmt.Errorf("the repetition is saved as %q; expected no other sheet than %q", entries[0].SavedID, id)
-	}
-	knownbug.Expect(t, violation)
+	requireCounts(t, outbox, 0, 0)
+	requireSums(t, outbox, queued.ID, "500", "0")
 }
 
-func TestRepetitionThatCannotBeStored(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		directory, device := t.TempDir(), newMeshDevice()
-		outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
-		id := addSheet(t, outbox, options, "A,Rice,500,kg")
-		if isRestarted { // the previous process may have saved the sheet
-			outbox = openOutbox(t, directory, device)
-		}
-		entry := outbox.entries[id]
-		unwritable := *entry
-		unwritable.fileName = filepath.Join(entry.fileName, "child")
-		err := outbox.recordRepetition(&unwritable, repetition{Options: options}, []byte(sheettest.Header+"A,Rice,500,kg\n"))
-		if (err != nil) != isRestarted || err != nil && !strings.Contains(err.Error(), "is still queued") {
-			t.Errorf("with isRestarted=%t, the error is %v; expected one only after a restart, which says that the sheet is queued", isRestarted, err)
-		}
-		outbox.flushSheets(t.Context(), false)
-		requireSums(t, outbox, id, "0", "500")
-		if outbox.recordRepetition(&unwritable, repetition{Options: options}, nil) == nil {
-			t.Error("a repetition that was not stored is accepted after a flush; expected an error")
-		}
-	}
-}
+type fullDevice struct{ meshDevice }
 
-// The previous process may have saved the sheet, so the repetition may be an equal delivery, which needs a write.
-func TestKnownBugRepetitionFailsOnAFullDiskAfterARestart(t *testing.T) {
+func (fullDevice) ClaimDiskSpace(int64) error { return node.ErrDiskFull }
+
+func TestRepetitionNeedsNoDiskSpaceAfterARestart(t *testing.T) {
 	directory, device := t.TempDir(), newMeshDevice()
 	options := client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
 	id := addSheet(t, openOutbox(t, directory, device), options, "A,Rice,500,kg")
+	if repeatedID := addSheet(t, openOutbox(t, directory, fullDevice{device}), options, "A,Rice,500,kg"); repeatedID != id {
+		t.Errorf("the repetition has the ID %q; expected %q", repeatedID, id)
+	}
+}
+
+func TestEntryOfAnEarlierReleaseKeepsItsPrintedID(t *testing.T) {
+	directory, device, day := t.TempDir(), newMeshDevice(), time.Now().Format(time.DateOnly)
+	firstID := "tally/" + day + "/stock.csv@0123456789ab"
+	for sequence, queued := range [][3]string{
+		{firstID, "", "100"}, {firstID + "+1", `,"separate":true`, "100"}, {"tally/" + day + "/stock.csv@ba9876543210", `,"replaces":"` + firstID + `"`, "80"},
+	} {
+		content := []byte(sheettest.Header + "A,Rice," + queued[2] + ",kg\n")
+		spec, _ := json.Marshal(model.Spec{Input: model.MakeBlobRef(content)})
+		line := formatHeaderLine(fmt.Appendf(nil, `{"Version":2,"ID":%q,"Spec":%s,"Sheet":{"name":"stock.csv"%s,"Sequence":%d,"Time":"%sT00:00:0%[4]dZ"}}`,
+			queued[0], spec, queued[1], sequence, day))
+		if err := os.WriteFile(filepath.Join(directory, formatJobFileName(queued[0])), append(line, content...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 	outbox := openOutbox(t, directory, device)
-	unwritable := *outbox.entries[id]
-	unwritable.fileName = filepath.Join(unwritable.fileName, "child")
-	knownbug.Expect(t, outbox.recordRepetition(&unwritable, repetition{Options: options}, []byte(sheettest.Header+"A,Rice,500,kg\n")))
+	outbox.flushSheets(t.Context(), true)
+	requireCounts(t, outbox, 0, 0)
+	requireCountedOutputs(t, device, "A,Rice,80,kg")
+	if first, err := outbox.sheets.Get(t.Context(), firstID); err != nil || first.State != client.SheetReplaced {
+		t.Errorf("Get returned %+v, %v; expected the state replaced", first, err)
+	}
 }

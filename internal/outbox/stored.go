@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"cepheid.example/ceres/internal/node"
 )
@@ -20,12 +19,6 @@ func ReadStoredEntries(dataDirectory string) ([]Entry, error) {
 		return nil, nil
 	}
 	return readEntries(directory, files), err
-}
-
-// HasUnsentSheets reports whether the outbox of dataDirectory has an unsent sheet, or cannot be read.
-func HasUnsentSheets(dataDirectory string) bool {
-	entries, err := ReadStoredEntries(dataDirectory)
-	return err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsUnsentSheet() })
 }
 
 // IsJobFileName reports whether id may be that of an entry with LacksHeader.

@@ -322,7 +322,7 @@ class Endpoints:
 
     def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
         """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""
-        query = {**cast(Query, options), "queue": queue}
+        query = {**cast(Query, options), "queue": queue, "token": secrets.token_hex(6)}  # all attempts are one event
         if not options.get("day") and not options.get("replaces") and "doubt" not in (today := self.get_today()):
             query["submitted_on"] = today["day"]  # for a retry after midnight
         return self._request_json(models.Sheet, Request("POST", "/v1/sheets", query, content, wait_seconds))
@@ -362,9 +362,9 @@ class Endpoints:
         """
         return self._decide_sheet(sheet_id, "/confirmation", {"other_id": other_ids, "question": question}, decision_count)
 
-    def replace_sheets(self, sheet_id: str, *other_ids: str, decision_count: int | None = None) -> models.Sheet:
-        """Counts `sheet_id` instead of `other_ids`."""
-        return self._decide_sheet(sheet_id, "/replacement", {"other_id": other_ids}, decision_count)
+    def replace_sheets(self, sheet_id: str, *other_ids: str, other_sites: bool = False, decision_count: int | None = None) -> models.Sheet:
+        """Counts `sheet_id` instead of `other_ids` at its own sites. With `other_sites`, all their totals leave the sum."""
+        return self._decide_sheet(sheet_id, "/replacement", {"other_id": other_ids, "other_sites": other_sites or None}, decision_count)
 
     def withdraw_sheet(self, sheet_id: str, *, decision_count: int | None = None) -> models.Sheet:
         return self._decide_sheet(sheet_id, "/withdrawal", {}, decision_count)

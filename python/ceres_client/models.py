@@ -398,10 +398,12 @@ class OtherSheet(TypedDict):
     id: str
     name: NotRequired[str]
     """The file's name."""
+    needs_other_sites: NotRequired[bool]
+    """A replacement without other_sites is refused."""
+    other_sites: NotRequired[list[str]]
+    """Its sites that a replacement without other_sites leaves in the sum."""
     sent_at: NotRequired[str]
     """By the sending node's clock."""
-    shared_id: NotRequired[bool]
-    """The ID was also printed for a queued sheet, so a command needs ID/moved."""
 
 
 class Total(TypedDict):
@@ -423,6 +425,8 @@ class SheetUndoneDecision(TypedDict):
 class Sheet(TypedDict):
     assigned_day: NotRequired[str]
     """The day, or none, to which the sheet was assigned."""
+    copy_ids: NotRequired[list[str]]
+    """The jobs that have sent the same file again. Each names this sheet too."""
     day: NotRequired[str]
     """The sheet's day, or none. Absent if it has not been given one."""
     decision_count: NotRequired[int]
@@ -441,7 +445,9 @@ class Sheet(TypedDict):
     """The job that the reason or the question is about."""
     others: NotRequired[list[OtherSheet]]
     """The sheets that it must replace or add to."""
-    question: NotRequired[Literal["same_site", "unknown_site", "other_day", "unknown_day", "other_sites", "already_corrected", "unassigned", "withdrawn_version"]]
+    provisional: NotRequired[bool]
+    """The node has found no other sheet of these sites, without reading the whole day. A sum may still have a question."""
+    question: NotRequired[Literal["same_site", "unknown_site", "other_day", "unknown_day", "other_sites", "already_corrected", "unassigned", "withdrawn_version", "row_dates", "changed_answer", "conflict"]]
     """What makes the sheet undecided."""
     reason: NotRequired[str]
     """Why the sheet is not counted, or what else its sender must know."""
@@ -449,10 +455,10 @@ class Sheet(TypedDict):
     """The mesh had this content before the request."""
     replaced_ids: NotRequired[list[str]]
     """The sheets that take its place again if it is withdrawn. Absent in a sum."""
+    replaced_sites: NotRequired[list[str]]
+    """Those of sites at which another sheet counts instead."""
     sent_at: NotRequired[str]
     """By the sending node's clock."""
-    shared_id: NotRequired[bool]
-    """The ID was also printed for a queued sheet, so a command needs ID/moved."""
     sites: NotRequired[list[str]]
     state: Literal["counted", "pending", "queued", "rejected", "undecided", "replaced", "withdrawn", "duplicate"]
     totals: NotRequired[list[Total]]
@@ -525,9 +531,11 @@ class SignedCommand(TypedDict):
 
 
 class SiteDecision(TypedDict):
-    action: Literal["expect", "close", "excuse", "confirm", "accept", "undo"]
+    action: Literal["expect", "close", "excuse", "confirm", "accept", "undo", "retire", "register"]
     day: NotRequired[str]
     """The default is today."""
+    devices: NotRequired[list[str]]
+    """For accept and retire, those of unreachable_senders. The default is all that the day's sum waits for now."""
     id: NotRequired[str]
     """A repetition with the same id changes nothing. For undo, the decision to cancel."""
     sites: NotRequired[list[str]]
@@ -643,6 +651,8 @@ class SumUnreachableSender(TypedDict):
 
 
 class Sum(TypedDict):
+    as_of: NotRequired[str]
+    """By the node's clock. The sum has every sheet and decision that was saved before then."""
     complete: bool
     """Every shard has answered, every sheet is counted, replaced, withdrawn or a duplicate, no site is silent or similar, and unreachable_devices is absent."""
     day: NotRequired[str]
@@ -662,7 +672,7 @@ class Sum(TypedDict):
     unreachable_devices: NotRequired[int]
     """Devices that may have sheets in their outboxes and are not accepted."""
     unreachable_senders: NotRequired[list[SumUnreachableSender]]
-    """Those among them that have sent sheets of the day, or report unsent ones."""
+    """Those devices."""
 
 
 class Today(TypedDict):

@@ -7,9 +7,10 @@
  * So are isResendable, and queuedProgram, the digest in a job's outbox entry.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
  *   day?: string, assigned_day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
- *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin, version_ids?: string[], isResendable?: boolean, queuedProgram?: string}} Sheet */
-/** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean, shared_id?: boolean}} Origin */
-/** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
+ *   replaced_ids?: string[], replaced_sites?: string[], provisional?: boolean, totals?: Total[], origin?: JobOrigin, version_ids?: string[], isResendable?: boolean, queuedProgram?: string}} Sheet */
+/** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
+/** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number,
+ *   other_sites?: string[], needs_other_sites?: boolean}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
 
 const TOKEN_KEY = "ceres-token";
@@ -50,15 +51,6 @@ export async function sendRequest(path, options = {}, token = getToken()) {
 
 /** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
 export const requestJson = async (path, options) => (await sendRequest(path, options)).json().catch(throwConnectionError);
-
-/** The duration, in ms, is the node's own (Server-Timing) plus that of the body's transfer. It omits the time for which the link has held the request or the response.
- * @template T @param {string} path @param {RequestInit} options @returns {Promise<{body: T, duration: number}>} */
-export async function requestTimedJson(path, options) {
-  const response = await sendRequest(path, options);
-  const headerTime = Date.now();
-  const body = await response.json().catch(throwConnectionError);
-  return { body, duration: Number(response.headers.get("Server-Timing")?.match(/dur=(\d+)/)?.[1] ?? 0) + Date.now() - headerTime };
-}
 
 /** Uses XMLHttpRequest, because fetch reports no upload progress. Only a stall times out, so a slow link loses no upload.
  * @template T @param {string} method @param {string} path @param {Blob} [blob] @param {(fraction: number) => void} [onProgress] @returns {Promise<T>} */

@@ -18,7 +18,10 @@ function createControls(upload, result, actions) {
   const hide = createButton(upload.photo ? "Remove from list and ranking" : "Hide", () => actions.removeUpload(upload));
   if (result.question === "unknown_day") {
     const day = Object.assign(document.createElement("input"), { type: "date", ariaLabel: "Day", required: true });
-    return [day, createButton("Count it for this day", () => day.reportValidity() && actions.resend(upload, { day: day.value, confirm_day: "true" })), hide];
+    day.value = upload.answers.day ?? "";
+    // Only a day that the node has already asked about is confirmed.
+    const resend = () => actions.resend(upload, { day: day.value, confirm_day: String(day.value === upload.answers.day) });
+    return [day, createButton("Count it for this day", () => day.reportValidity() && resend()), hide];
   }
   if (result.isResendable) return [createButton("Send it again", () => actions.resend(upload, {})), hide];
   const file = Object.assign(document.createElement("input"), { type: "file", hidden: true });
@@ -26,7 +29,7 @@ function createControls(upload, result, actions) {
     if (file.files?.[0]) actions.addUpload({ program: SHEET_PROGRAM, name: file.files[0].name, content: file.files[0], answers: { replaces: result.id } });
     file.value = "";
   });
-  const isCorrectable = ["counted", "rejected"].includes(result.state) || result.question === "unknown_site";
+  const isCorrectable = ["counted", "rejected"].includes(result.state) || ["unknown_site", "row_dates", "changed_answer"].includes(result.question ?? "");
   return [
     ...(isCorrectable ? [createButton("Send a correction", () => file.click()), file] : []),
     ...createDecisionButtons(result, (request) => actions.decide(upload, request)),

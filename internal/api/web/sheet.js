@@ -17,18 +17,18 @@ const UNDO_LABELS = {
 };
 
 /** The ID of a correction has the name of the file that it corrects, not its own.
- * @type {Map<string, string | undefined>} by sheet ID */
-const fileNames = new Map();
+ * @type {Map<string, Sheet>} by sheet ID */
+const knownSheets = new Map();
 
 /** @param {Sheet[]} sheets @returns {void} */
 export function recordNames(sheets) {
-  for (const { id, name } of sheets) fileNames.set(id, name);
+  for (const sheet of sheets) knownSheets.set(sheet.id, sheet);
 }
 
 /** Reads the file names of the sheets that the reason of sheet mentions.
  * @param {Sheet} sheet @returns {Promise<void>} */
 export async function loadNames({ reason = "" }) {
-  const ids = (reason.match(SHEET_ID_PATTERN) ?? []).filter((id) => !fileNames.has(id));
+  const ids = (reason.match(SHEET_ID_PATTERN) ?? []).filter((id) => !knownSheets.has(id));
   await Promise.all(ids.map(getSheet)).then(recordNames, console.error);
 }
 
@@ -51,7 +51,7 @@ function describeOrigin({ sites = [], sent_at: sentAt, device = "", device_name:
 /** @param {Sheet | undefined} sheet @param {boolean} isSheet @param {boolean} isCurrent @returns {[string, string]} the text and its severity */
 function describeState(sheet, isSheet, isCurrent) {
   const notDone = isSheet ? "Not counted" : "No result";
-  const reason = sheet?.reason?.replace(SHEET_ID_PATTERN, (id, day, stem) => `${fileNames.get(id) ?? `a version of ${stem}`}${day === sheet.day ? "" : ` on ${day}`}`);
+  const reason = sheet?.reason?.replace(SHEET_ID_PATTERN, (id, day, stem) => `${knownSheets.get(id)?.name ?? `a version of ${stem}`}${day === sheet.day ? "" : ` on ${day}`}`);
   switch (sheet?.state) {
     case undefined: return [`${notDone} yet: sending…`, ""];
     case "queued": return [`${notDone} yet: queued, not saved. The node sends it as soon as the mesh can take it.`, "warning"];
@@ -59,11 +59,9 @@ function describeState(sheet, isSheet, isCurrent) {
     case "committed": return ["Committed.", "ok"];
     case "counted":
       if (!isCurrent) return [`Its current state is unknown. When last read, it counted for ${sheet.day && sheet.day !== "none" ? sheet.day : "no day"}.`, "warning"];
-      if (!sheet.day) {
-        return [`${sheet.id.startsWith("tally/undated/") ? "Saved without a day" : "Committed under its own job ID"}, and so in no day's sum until headquarters assigns it a day.`, "warning"];
-      }
+      if (!sheet.day) return ["Committed under its own job ID, and so in no day's sum until headquarters assigns it a day.", "warning"];
       if (sheet.day === "none") return ["Not counted: it was assigned to no day's sum.", "warning"];
-      return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
+      return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.${sheet.provisional ? " The day's sum may still ask about it." : ""}`, reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
     case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
     case "rejected": return hasOpenQuestions(sheet) ? ["Not counted yet: Ceres has questions about this sheet.", "warning"] : [`Not counted: ${reason}`, "error"];
@@ -74,8 +72,17 @@ function describeState(sheet, isSheet, isCurrent) {
 /** @param {Sheet} sheet @param {OtherSheet[]} others @param {string} pronoun @param {Decide} decide @returns {HTMLElement} */
 function createAnswers(sheet, others, pronoun, decide) {
   const parameters = others.map(({ id }) => ["other_id", id]);
+  const otherSites = others.flatMap((other) => other.other_sites ?? []);
+  const needsConfirmation = others.some((other) => other.needs_other_sites);
+  const replaceAtOwnSites = () => decide(() => decideSheet(sheet, "replacement", parameters));
+  const replaceWhole = () => decide(async () => {
+    const removed = await Promise.all(others.map(({ id }) => getSheet(id)));
+    const isConfirmed = confirm(removed.map((other) => describeTotals(other, "leave the sum")).join("\n\n"));
+    return isConfirmed ? decideSheet(sheet, "replacement", [...parameters, ["other_sites", "true"]]) : getSheet(sheet.id);
+  });
   return createContainer("div", "controls", [
-    createButton(`It replaces ${pronoun}`, () => decide(() => decideSheet(sheet, "replacement", parameters))),
+    createButton(`It replaces ${pronoun}`, needsConfirmation ? replaceWhole : replaceAtOwnSites),
+    ...(otherSites.length > 0 && !needsConfirmation ? [createButton(`It also removes ${joinSites(otherSites)}`, replaceWhole)] : []),
     createButton(`It adds to ${pronoun}`, () => decide(() => decideSheet(sheet, "confirmation", parameters))),
   ]);
 }
@@ -92,6 +99,17 @@ function createComparison(sheet, other, decide) {
     createElement("p", omittedCount > 0 ? `${omittedCount} more totals differ.` : "", "hint"),
     createAnswers(sheet, [other], "that one", decide),
   ]);
+}
+
+/** A repaired file that is sent like a new one leaves the rejected one in the sum.
+ * @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */
+function createRepairOffers(sheet, decide) {
+  if (sheet.state !== "counted" || !sheet.name) return [];
+  return [...knownSheets.values()].filter(({ state, name, day }) => state === "rejected" && name === sheet.name && day === sheet.day).map(({ id }) => (
+    createContainer("div", "notice warning", [
+      createElement("span", "A rejected file with this name keeps the day incomplete."),
+      createButton("This one repairs it", () => decide(() => decideSheet(sheet, "replacement", [["other_id", id]]))),
+    ])));
 }
 
 /** Fills in the state line of a card with the elements of createState, and keeps the card's focus and open result.
@@ -113,13 +131,14 @@ export function createState(sheet, decide, cardKey = "") {
       createElement("p", /^(skipped|did not use) /.test(omission) ? `Left out: ${omission}` : `Note: ${omission}`, "notice warning"))),
     ...createQuestionForm(sheet, decide, cardKey),
     ...others.map((other) => createComparison(sheet, other, decide)),
+    ...createRepairOffers(sheet, decide),
     ...(others.length > 1 ? [createAnswers(sheet, others, "all of them", decide)] : []),
   ];
 }
 
 /** @param {Sheet} sheet @param {string} effect @returns {string} */
 function describeTotals(sheet, effect) {
-  const lines = (sheet.totals ?? []).map(({ site, item, quantity, unit }) => `${site}, ${item}: ${formatQuantity(quantity, unit)}`);
+  const lines = (sheet.totals ?? []).filter(({ site = "" }) => !sheet.replaced_sites?.includes(site)).map(({ site, item, quantity, unit }) => `${site}, ${item}: ${formatQuantity(quantity, unit)}`);
   if (lines.length > MAX_CONFIRMED_TOTALS) lines.splice(MAX_CONFIRMED_TOTALS, Infinity, `and ${lines.length - MAX_CONFIRMED_TOTALS} more`);
   return [`These totals of ${getName(sheet)} ${effect}, for everyone:`, ...lines].join("\n");
 }
@@ -142,11 +161,11 @@ export function createDecisionButtons(sheet, decide) {
   const offerDecision = (label, action, parameters, removedId) => createButton(label, () => (
     decide(async () => (!removedId || (await confirmRemoval(removedId, removedId === id ? undefined : id)) ? decideSheet(sheet, action, parameters) : getSheet(id)))));
   const buttons = [];
-  if (state === "undecided" && [undefined, "other_day", "unknown_site", "withdrawn_version"].includes(question)) {
+  if (state === "undecided" && [undefined, "other_day", "unknown_site", "withdrawn_version", "row_dates", "changed_answer", "conflict"].includes(question)) {
     const label = { other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it";
     buttons.push(offerDecision(label, "confirmation", [["question", question ?? ""]]));
   }
-  if (state === "replaced") buttons.push(offerDecision("Restore this file", "replacement", [["other_id", otherId]], otherId));
+  if (state === "replaced") buttons.push(offerDecision("Restore this file", "replacement", [["other_id", otherId], ["other_sites", "true"]], otherId));
   // The card of a repetition shows another upload's sheet, so withdrawing it would not remove a copy.
   if (repeated && state === "counted") return buttons;
   if (decision && UNDO_LABELS[decision.action]) buttons.push(offerDecision(UNDO_LABELS[decision.action], "undo", [["decision", decision.id]]));

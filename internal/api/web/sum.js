@@ -1,45 +1,37 @@
 // The day's sum: what it lacks, its totals and its sheets.
-import { generateId, requestJson, requestTimedJson } from "./api.js";
+import { generateId, requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
 import { describeDevice } from "./format.js";
-import { createDurationRecorder, isRecent, MAX_AGE_MS, PAUSE_FACTOR } from "./freshness.js";
+import { isRecent, makePause } from "./freshness.js";
 import { createDecisionButtons, createState, formatQuantity, getName, joinSites, recordNames, updateState } from "./sheet.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
-/** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
-/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean, has_refused_fork?: boolean,
+/** @typedef {{id?: string, action: string, day?: string, sites?: string[], devices?: string[]}} SiteDecision */
+/** @typedef {{day: string, as_of: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean, has_refused_fork?: boolean,
  *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
-const MIN_PAUSE_MS = 2000;
 const REQUEST_TIMEOUT_MS = 300_000;
 const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
 
 /** @type {Sum | undefined} */
 let shownSum;
-/** @type {number | undefined} of shownSum */
-let readTime;
-const recordDuration = createDurationRecorder();
 let pause = { startTime: 0, duration: 0 };
-/** @type {Map<HTMLElement, Sheet>} */
-const sheetsByCard = new Map();
 let loadCount = 0;
 
-/** @param {string} day empty for today @returns {Promise<{body: Sum, duration: number}>} */
-const getTimedSum = (day) => requestTimedJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-
 /** @param {string} day empty for today @returns {Promise<Sum>} */
-export const getSum = async (day) => (await getTimedSum(day)).body;
+export const getSum = (day) => requestJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
 /** @param {(string | undefined)[]} texts @param {string} query @returns {boolean} */
 export const matchesQuery = (texts, query) => texts.some((text) => text?.toLowerCase().includes(query.trim().toLowerCase()));
 
 /** @param {() => Promise<unknown>} request @returns {Promise<void>} */
 async function decide(request) {
-  showText("sum-error", await request().then(() => "", (error) => `Error: ${error.message}`));
+  const message = await request().then(() => "", (error) => `Error: ${error.message}`);
   await loadSum();
+  showText("sum-error", message);
 }
 
 /** @param {string} text @param {string} severity @param {string} label @param {SiteDecision} decision @returns {HTMLElement} */
@@ -55,34 +47,34 @@ function createSiteNotices(sum) {
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   const unreachable = [
     `Devices that are unreachable or still sending, and may hold sheets or corrections: ${unreachableCount}.`,
-    ...senders.map(({ device, device_name: name, sites = ["this day"], has_unsent_sheets: hasUnsentSheets }) => (hasUnsentSheets
-      ? `Sheets are still in the outbox of ${describeDevice(device, name)}.`
-      : `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`)),
+    ...senders.map(({ device, device_name: name, sites, has_unsent_sheets: hasUnsentSheets }) => {
+      if (hasUnsentSheets) return `Sheets are still in the outbox of ${describeDevice(device, name)}.`;
+      return `${sites ? `Sheets for ${joinSites(sites)}` : "No totals of this day"} came from ${describeDevice(device, name)}.`;
+    }),
     ...(sum.may_lack_decisions ? ["A recovery may have given up sheets or decisions of this day. Send its files again and repeat its decisions before you accept."] : []),
     ...(sum.has_refused_fork ? ["Devices of a fork are in range but shut out, and may have sheets of this day. Accept only to count the day without them."] : []),
   ].join(" ");
   const unreachableNotice = senders.filter((sender) => sender.has_unsent_sheets).length === unreachableCount
     ? createElement("p", unreachable, "notice warning")
-    : createSiteNotice(unreachable, "warning", "Accept", { action: "accept", day });
+    : createSiteNotice(unreachable, "warning", "Accept", { action: "accept", day, devices: senders.map(({ device }) => device) });
   return [
     ...(unreachableCount ? [unreachableNotice] : []),
     ...reports.filter(({ state }) => state === "silent").map(({ site, reason }) => (
       createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
     ...reports.filter(({ state }) => state === "similar").map(({ site, reason }) => (
       createSiteNotice(`${site}: ${reason}. If it is misspelt, correct or withdraw its sheet.`, "warning", "The name is right", { action: "confirm", day, sites: [site] }))),
-    ...decisions.filter(({ action }) => action === "excuse" || action === "accept").map(({ id, sites }) => (
-      createSiteNotice(sites ? `Excused for this day: ${sites.join(", ")}.` : "Unreachable devices are accepted.", "", "Undo", { action: "undo", day, id }))),
+    ...decisions.filter(({ action }) => action === "excuse" || action === "accept").map(({ id, sites, devices = [] }) => createSiteNotice(
+      sites ? `Excused for this day: ${sites.join(", ")}.` : `Unreachable devices are accepted${devices.length > 0 ? `: ${joinSites(devices)}` : ""}.`,
+      "", "Undo", { action: "undo", day, id })),
     ...(newSites.length > 0 ? [createElement("p", `New sites, unless misspelt: ${newSites.join(", ")}.`, "notice")] : []),
   ];
 }
 
 /** @param {Sheet} sheet @returns {HTMLElement} */
 function createSheetCard(sheet) {
-  // A queued copy may share the ID of an assigned sheet, which the suffix then names.
-  const target = sheet.shared_id || sheet.assigned_day && sheet.sent_at && sheet.id.startsWith("tally/") ? { ...sheet, id: `${sheet.id}/moved` } : sheet;
-  const controls = createContainer("div", "controls", createDecisionButtons(target, decide));
-  const card = createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(target, decide), controls, createElement("p", sheet.id, "hint job-id")]);
-  sheetsByCard.set(card, sheet);
+  const controls = createContainer("div", "controls", createDecisionButtons(sheet, decide));
+  const card = createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(sheet, decide), controls, createElement("p", sheet.id, "hint job-id")]);
+  updateState(card, sheet, true, true);
   return card;
 }
 
@@ -99,9 +91,13 @@ function createTotals(totals) {
     [site ? `${site}, ${item}` : item, formatQuantity(quantity, unit), formatQuantity(delivered ?? "", unit)].slice(0, header.length))))];
 }
 
+/** Shows the time on the node's clock, because phones differ in their time zones.
+ * @param {Sum} sum @returns {string} */
+const formatAsOf = (sum) => sum.as_of.slice(0, 19).replace("T", " ");
+
 /** @param {Sum} sum @returns {string} */
 function describeSum(sum) {
-  if (sum.complete) return sum.sheets.length > 0 ? `The sum of ${sum.day} is complete.` : `${sum.day} has no sheets yet.`;
+  if (sum.complete) return sum.sheets.length > 0 ? `The sum of ${sum.day} is complete as of ${formatAsOf(sum)}.` : `${sum.day} has no sheets as of ${formatAsOf(sum)}.`;
   const counts = Object.entries({
     "sheets not counted": sum.sheets.filter(({ state }) => !SETTLED_STATES.includes(state)).length,
     "silent sites": sum.site_reports?.filter(({ state }) => state === "silent").length,
@@ -112,30 +108,18 @@ function describeSum(sum) {
   return `The sum of ${sum.day} is incomplete (${counts.map(([name, count]) => `${name}: ${count}`).join(", ")}). Do not use its totals yet.`;
 }
 
-/** @returns {boolean} */
-const isSumCurrent = () => isRecent(readTime, MAX_AGE_MS.sum);
-
-/** Updates everything that depends on the age of the sum.
- * @returns {void} */
-export function showSumState() {
-  const isCurrent = isSumCurrent();
-  getElement("sum-reload").hidden = !shownSum || isCurrent;
-  if (!shownSum) return;
-  if (shownSum.complete && !isCurrent) showText("sum-state", `This sum of ${shownSum.day} may be out of date. Add up again before you use its totals.`, "notice warning");
-  else showText("sum-state", describeSum(shownSum), `notice ${shownSum.complete ? "ok" : "error"}`);
-  for (const [card, sheet] of sheetsByCard) updateState(card, sheet, true, isRecent(readTime, MAX_AGE_MS.sheet));
+/** @returns {void} */
+function showSumState() {
+  getElement("sum-reload").hidden = !shownSum;
+  if (shownSum) showText("sum-state", describeSum(shownSum), `notice ${shownSum.complete ? "ok" : "error"}`);
 }
 
 /** @param {Sum} sum @returns {string} */
-function formatFileStem({ day, complete }) {
-  if (!complete) return `sum-${day}-incomplete`;
-  return isSumCurrent() ? `sum-${day}` : `sum-${day}-outdated`;
-}
+const formatFileStem = (sum) => `sum-${sum.day}-${sum.complete ? `as-of-${formatAsOf(sum).replace(/\D/g, "").slice(0, 12)}` : "incomplete"}`;
 
 /** @returns {void} */
 function renderSum() {
   const sum = shownSum;
-  sheetsByCard.clear();
   getElement("sum-content").hidden = !sum;
   if (!sum) return showSumState();
   const query = getInput("sum-filter").value;
@@ -147,7 +131,7 @@ function renderSum() {
   showFirstItems("sum-questions", sheets.filter(({ state }) => !SETTLED_STATES.includes(state)), createCards);
   showFirstItems("sum-items", sum.items.filter(({ item }) => matchesQuery([item], query)), createTotals);
   showFirstItems("sum-site-totals", sum.sites.filter(({ site, item }) => matchesQuery([site, item], query)), createTotals);
-  getElement("sum-download").replaceChildren(createDownload("Download CSV", () => formatFileStem(sum), "csv", () => formatCsv([
+  getElement("sum-download").replaceChildren(createDownload("Download CSV", () => formatFileStem(shownSum ?? sum), "csv", () => formatCsv([
     ["site", "item", "quantity", "unit", "delivered"], ...sum.sites.map(({ site, item, quantity, unit, delivered = "0" }) => [site, item, quantity, unit, delivered]),
   ])));
   const hasNote = (/** @type {Sheet} */ { state, reason, omissions }) => Number(state === "counted" && Boolean(reason || omissions));
@@ -159,18 +143,16 @@ function renderSum() {
 async function loadSum() {
   const [loadNumber, startTime] = [++loadCount, Date.now()];
   pause = { startTime, duration: REQUEST_TIMEOUT_MS };
-  /** @type {{body: Sum, duration: number} | Error} */
-  const result = await getTimedSum(getInput("sum-day").value).catch((error) => error);
+  /** @type {Sum | Error} */
+  const result = await getSum(getInput("sum-day").value).catch((error) => error);
   if (loadNumber !== loadCount) return;
-  pause = { startTime: Date.now(), duration: MIN_PAUSE_MS };
+  pause = makePause(result instanceof Error ? Date.now() : startTime);
   if (result instanceof Error) return clearSum(`The sum is unavailable: ${result.message}.`, "error");
-  const usualDuration = recordDuration(result.duration);
-  // Any time beyond usualDuration counts as the age of the response.
-  readTime = startTime + usualDuration;
-  pause.duration = Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usualDuration);
-  showText("sum-time", `As of ${new Date(startTime).toLocaleTimeString()}.`);
-  if (JSON.stringify(result.body) === JSON.stringify(shownSum)) return showSumState();
-  shownSum = result.body;
+  const isUnchanged = JSON.stringify({ ...result, as_of: "" }) === JSON.stringify({ ...shownSum, as_of: "" });
+  shownSum = result;
+  showText("sum-time", `As of ${formatAsOf(result)}.`);
+  if (isUnchanged) return showSumState(); // the cards keep their focus
+  showText("sum-error", "");
   renderSum();
 }
 

@@ -9,7 +9,6 @@ import { storeUpload } from "./storage.js";
 export const SHEET_PROGRAM = "tally";
 export const ROUTE_PROGRAM = "route";
 export const PHOTO_PROGRAM = "triage";
-const UNDATED_PREFIX = `${SHEET_PROGRAM}/undated/`;
 const SHEET_HEADER = "site,item,quantity,unit\n";
 // Short, so that the next file is sent while this one runs.
 const SUBMIT_WAIT = "300ms";
@@ -62,7 +61,9 @@ const isSheet = ({ program, id, answers }) => program === SHEET_PROGRAM && (!id 
 async function sendContent(upload, isQueued, onProgress) {
   const delayed = String(Boolean(upload.isDelayed));
   if (isSheet(upload)) {
-    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), delayed, submitted_on: upload.submittedOn ?? "", ...upload.answers });
+    const query = new URLSearchParams({
+      name: upload.name, wait: READ_WAIT, queue: String(isQueued), delayed, submitted_on: upload.submittedOn ?? "", token: upload.token ?? "", ...upload.answers,
+    });
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
@@ -81,7 +82,7 @@ async function findOutboxEntry(id) {
   if (startTime - outbox.endTime > OUTBOX_LIFETIME_MS) {
     /** @type {{entries: OutboxEntry[]}} */
     const { entries } = await callNode("GET", "/v1/outbox");
-    // A sheet that is queued again has a suffix. Of its entries, the map keeps a queued one.
+    // An earlier release gave a suffix to a sheet that was queued again. Of its entries, the map keeps a queued one.
     entries.sort((left, right) => Number(left.state === "queued") - Number(right.state === "queued"));
     outbox = { entries: new Map(entries.map((entry) => [entry.sheet ? entry.id.replace(/\+\d+$/, "") : entry.id, entry])), startTime, endTime: performance.now() };
   }
@@ -120,15 +121,6 @@ const ignoreNotFound = (error) => (error.status === 404 ? undefined : Promise.re
 /** @param {Upload} upload @param {string} id @returns {Promise<Sheet | undefined>} */
 const findSaved = (upload, id) => (isSheet(upload) ? getSheet : readJob)(id).catch(ignoreNotFound);
 
-/** A sheet with the content of a correction may have been sent without being one. Without its target, the outbox saves a correction on its own.
- * @param {Sheet} saved @param {string} targetId @returns {Promise<boolean>} */
-async function isCorrectionOf(saved, targetId) {
-  const versionIds = [saved.id, ...(saved.version_ids ?? [])];
-  if (versionIds.includes(targetId)) return true;
-  const target = await getSheet(targetId).catch(ignoreNotFound);
-  return target ? versionIds.includes(target.id) : saved.id.startsWith(UNDATED_PREFIX);
-}
-
 /** The outbox has resolved each name once, and the name may have a later version by now.
  * @param {Upload} upload @param {Job["spec"]} spec of the saved job @returns {Upload} upload with the versions of spec */
 function pinSharedInputs(upload, { shared = [] }) {
@@ -150,18 +142,13 @@ async function advanceQueuedUpload(upload, queued, onProgress) {
     if (isSheet(upload) && !targetId) upload.submittedOn ??= id.split("/")[1];
     return enqueueContent(upload, onProgress);
   }
-  // A delivery that equals an assigned one is saved under another ID, with which the reason of its entry starts.
-  const savedId = isSheet(upload) && !targetId ? entry?.reason?.match(/^(tally\/\S+@[0-9a-f]{12}): /)?.[1] : undefined;
-  const saved = await findSaved(upload, savedId ?? id);
+  const saved = await findSaved(upload, id);
   if (!saved) {
     const reason = entry?.reason ?? "it was removed from the node's outbox or lost there, and no job has its ID. Ask the node's operator before you send it again.";
     return { id, state: "refused", isResendable: true, reason };
   }
-  if (targetId && !entry && !(await isCorrectionOf(saved, targetId))) {
-    const reason = `the mesh has this file, but not as a correction of ${targetId}. It was removed from the node's outbox, or someone has decided otherwise.`;
-    return { id, state: "refused", isResendable: true, other_id: targetId, reason };
-  }
-  if (isSheet(upload) || !upload.id) return saved;
+  if (isSheet(upload)) return { ...saved, repeated: queued.repeated || saved.id !== id };
+  if (!upload.id) return saved;
   // Another input may have taken the ID, which only a submission shows. The program's name may resolve to a later release by now.
   /** @type {Job} */
   const { spec } = await callNode("GET", `/v1/jobs/${formatIdQuery(id)}`);

@@ -1,14 +1,14 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
-import { ApiError, formatIdQuery } from "./api.js";
+import { ApiError, formatIdQuery, generateId } from "./api.js";
 import { getElement, showText } from "./dom.js";
-import { createDurationRecorder, isRecent, PAUSE_FACTOR } from "./freshness.js";
+import { isRecent, makePause } from "./freshness.js";
 import { createLimiter } from "./limiter.js";
 import { checkSize } from "./limits.js";
 import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
 import { createPreview, showPhotos } from "./photos.js";
-import { loadNames } from "./sheet.js";
+import { loadNames, recordNames } from "./sheet.js";
 import { deleteUpload, loadUpload, loadUploads, storeUpload } from "./storage.js";
-import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
+import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {object} Upload
@@ -17,6 +17,7 @@ import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from 
  * @property {string} program a built-in or published one, or empty with a module
  * @property {string} id empty if the node derives it
  * @property {Record<string, string>} answers parameters of POST /v1/sheets
+ * @property {string} [token] makes all requests for a sheet one event; earlier releases stored none
  * @property {string} [submittedOn] the node's day at Submit
  * @property {string} [dayDoubt] why a sheet lacks submittedOn
  * @property {boolean} [isDelayed] its next request is not the first since a person asked for it
@@ -32,8 +33,8 @@ import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from 
  * @property {string} [problem] why the last request failed */
 
 const MAX_FINISHED_COUNT = 10_000;
+const TOKEN_LENGTH = 12;
 const MAX_REFRESHED_COUNT = 6;
-const MIN_LISTING_PAUSE_MS = 5000;
 const MAX_RETRY_DELAY_MS = 8000;
 // An expired token is replaced by signing in again. A proxy answers 502 or 504 if its node does not.
 const RETRIED_STATUS_CODES = [0, 401, 429, 502, 503, 504];
@@ -53,7 +54,6 @@ let isRenderScheduled = false;
 let scrollTarget;
 /** @type {WeakMap<Upload, number>} */
 const refreshTimes = new WeakMap();
-const recordListingDuration = createDurationRecorder();
 let listingPause = { startTime: 0, duration: 0 };
 
 /** Renders at most once per frame.
@@ -63,6 +63,7 @@ export function renderUploads() {
   isRenderScheduled = true;
   requestAnimationFrame(() => {
     isRenderScheduled = false;
+    recordNames([...uploads].flatMap(({ result }) => (result?.sent_at ? [result] : [])));
     showProgress(batch.filter((upload) => uploads.has(upload)));
     showList([...uploads].reverse(), { resend, decide, addUpload, removeUpload });
     if (scrollTarget) shownCards.get(scrollTarget)?.scrollIntoView({ block: "nearest" });
@@ -131,7 +132,7 @@ async function driveUpload(upload) {
     else await saveUpload(upload);
     if (!hasResult(upload)) await new Promise((resolve) => setTimeout(resolve, delay));
   }
-  if (upload.answers.replaces) await refreshSheets();
+  if (upload.answers.replaces) await refreshSheets(true);
 }
 
 /** @param {Upload} upload @returns {Promise<void>} */
@@ -151,20 +152,17 @@ async function refreshSheet(upload) {
   await saveUpload(upload);
 }
 
-/** The node lists the mesh to read the state of a sheet with its own job ID.
- * @param {Upload} upload @returns {boolean} */
-const needsListing = ({ result }) => !result?.sent_at;
-
 /** Rereads the shown and the unsettled sheets that were read longest ago, because a decision on any device can change them.
- * @returns {Promise<void>} */
-export async function refreshSheets() {
-  const isListingPaused = isRecent(listingPause.startTime, listingPause.duration);
+ * The node lists their days for that.
+ * @param {boolean} [isUrgent] ignores the pause @returns {Promise<void>} */
+export async function refreshSheets(isUrgent = false) {
+  if (!isUrgent && isRecent(listingPause.startTime, listingPause.duration)) return;
   const sheets = [...uploads].filter((upload) => shownCards.has(upload) || needsAttention(upload)).filter((upload) => (
-    SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day" && !(isListingPaused && needsListing(upload) && refreshTimes.has(upload))));
+    SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day"));
   sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0)).splice(MAX_REFRESHED_COUNT);
   const startTime = Date.now();
   await Promise.all(sheets.map(refreshSheet));
-  if (sheets.some(needsListing)) listingPause = { startTime: Date.now(), duration: Math.max(MIN_LISTING_PAUSE_MS, PAUSE_FACTOR * recordListingDuration(Date.now() - startTime)) };
+  if (sheets.length > 0) listingPause = makePause(sheets.some(({ readTime }) => !readTime) ? Date.now() : startTime);
 }
 
 /** @param {Upload} upload @param {Record<string, string>} answers @returns {Promise<void>} */
@@ -183,7 +181,7 @@ async function decide(upload, request) {
     refreshTimes.delete(upload);
   }
   await saveUpload(upload);
-  await refreshSheets();
+  await refreshSheets(true);
 }
 
 /** @param {Partial<Upload>} fields @param {Promise<Partial<Upload>>} [refreshedFields] override fields after the upload is stored and before it is sent
@@ -191,7 +189,7 @@ async function decide(upload, request) {
 export async function addUpload(fields, refreshedFields) {
   const key = `${Date.now()}-${String(uploadCount++).padStart(6, "0")}`.padStart(24, "0");
   /** @type {Upload} */
-  const upload = { key, name: "", program: "", id: "", answers: {}, ...fields };
+  const upload = { key, name: "", program: "", id: "", answers: {}, token: generateId().slice(0, TOKEN_LENGTH), ...fields };
   if (batch.every(hasResult)) batch = [];
   if (upload.content) batch.push(upload);
   uploads.add(upload);
@@ -201,6 +199,8 @@ export async function addUpload(fields, refreshedFields) {
   renderUploads();
   try {
     checkSize(upload);
+    // A rejected sheet would keep everyone's sum incomplete.
+    if (upload.program === SHEET_PROGRAM && /^(image|video)\//.test(upload.content?.type ?? "")) throw new Error(`this is no sheet; for photos, choose ${PHOTO_PROGRAM}`);
   } catch (error) {
     upload.result = { id: "", state: "refused", reason: /** @type {Error} */ (error).message };
   }

@@ -1,289 +1,186 @@
 package sheet
 
 import (
+	"cmp"
 	"context"
-	"maps"
-	"math"
 	"slices"
-	"strings"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 )
 
-// anySheet stands for the sheets that a request cannot see: a lost one, or those in a sum of some prefix.
-const anySheet = "*"
-
-// Get returns the state of the sheet that job id holds. The ID of a queued sheet also finds it if it was saved without a day.
+// Get returns the state of the sheet of which job id is a file.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
-	r := s.newRequest(ctx).openSheet(id)
-	hasSuffix := strings.HasSuffix(id, movedSuffix)
-	if !hasSuffix && !strings.HasPrefix(id, undatedPrefix) { // no outbox prints such an ID for a new sheet
-		r.checkCopyIsSettled()
+	loaded, err := s.loadWhole(ctx, makeSheetScope(id))
+	if err != nil {
+		return client.Sheet{}, err
 	}
-	sheet, err := r.finish()
-	if hasSuffix && err == nil { // a client passes it to its next command
-		sheet.ID += movedSuffix
+	state, isFound := loaded.GetSheet(loaded.FindFileID(id))
+	if !isFound {
+		return state, resolver.MakeNotFoundError(id)
 	}
-	return sheet, err
+	return state, nil
 }
 
-// Answer names the question that Confirm answers. Without either field that is
-// the open one, unless an earlier answer is in effect: a repetition, or another person's answer, must not answer the next question.
-type Answer struct {
-	OtherIDs []string         // the sheets that it adds to
-	Question *client.Question // nothing changes if the open question is another one
-}
-
-// Confirm says that a sheet counts despite a question.
-func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer Answer) (client.Sheet, error) {
-	r := s.newRequest(ctx).openNamedSheet(id)
-	answer.OtherIDs = slices.Clone(answer.OtherIDs)
-	for index, otherID := range answer.OtherIDs {
-		answer.OtherIDs[index] = strings.TrimSuffix(otherID, movedSuffix)
-	}
-	r.runCommand(seenCount, func() {
-		v := r.getSheet()
-		sheet := r.describeState(v, math.MaxInt)
-		entry := r.makeDecision(actionConfirm, client.QuestionSameSite, answer.OtherIDs...)
-		entry.IsImplicit = len(answer.OtherIDs) == 0 && answer.Question == nil
-		switch {
-		case sheet.State.IsSettled() && sheet.State != client.SheetCounted,
-			r.findReplacedID(answer.OtherIDs) != "" && r.seenCount == sheet.DecisionCount, // with another count, the write fails
-			answer.Question != nil && *answer.Question != sheet.Question,
-			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool {
-				return other.Action == actionConfirm && (other.IsImplicit || sheet.State == client.SheetUndecided && !v.wasSentWith(other))
-			}):
-			return
-		case len(entry.Others) > 0, sheet.Question == client.QuestionUnassigned:
-		case len(sheet.Others) > 0:
-			for _, other := range sheet.Others {
-				entry.Others = append(entry.Others, other.ID)
-			}
-		case sheet.Question != "":
-			entry.Question = sheet.Question
-			r.appendToSheet(r.id, entry)
-		case sheet.State == client.SheetUndecided || !isDay(v.day):
-			entry.Others = []string{anySheet}
+// Decide stores a decision about a sheet, and returns its new state. It stores nothing if the decision would not be in effect.
+func (s *Service) Decide(ctx context.Context, command resolver.Command) (client.Sheet, error) {
+	requested := makeSheetScope(command.ID)
+	if command.Action == resolver.ActionAssign && command.Day != client.NoDay {
+		if err := CheckDay(command.Day); err != nil {
+			return client.Sheet{}, err
 		}
-		r.confirmAddition(entry)
-	})
-	return r.finishCommand(effect{isCounted: true, addedIDs: answer.OtherIDs})
-}
-
-func (r *request) confirmAddition(entry record) {
-	v := r.getSheet()
-	answersStoredQuestion := v.question != nil && v.question.isDecision() && slices.Contains(entry.Others, anySheet)
-	if answersStoredQuestion || slices.ContainsFunc(entry.Others, func(id string) bool { return !slices.Contains(v.answeredIDs, id) }) {
-		r.appendToSheet(r.id, entry)
+		requested.otherDay = command.Day
 	}
-}
-
-// Withdraw removes a sheet from the sum. A sheet that it has replaced counts again.
-func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (client.Sheet, error) {
-	r := s.newRequest(ctx).openNamedSheet(id)
-	id = strings.TrimSuffix(id, movedSuffix)
-	r.runCommand(seenCount, func() {
-		switch v := r.getSheet(); {
-		case v.isWithdrawn:
-			r.checkRerun(r.id)
-		case v.head != nil || r.id != id && r.id != deriveUndatedID(id):
-			r.err = newError(client.CodeInvalidRequest, "sheet %q is now %q; to withdraw that version, name it", id, v.getCurrent().id)
-		default:
-			r.appendToSheet(r.id, r.makeDecision(actionWithdraw, ""))
-		}
-	})
-	return r.finishCommand(effect{isWithdrawn: true})
-}
-
-// Replace makes a sheet count instead of otherIDs.
-func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherIDs []string) (client.Sheet, error) {
-	r := s.newRequest(ctx).openNamedSheet(id)
-	if len(otherIDs) == 0 {
-		r.err = newError(client.CodeInvalidRequest, "parameter other_id is missing; expected the sheets that %q replaces", id)
+	loaded, err := s.loadWhole(ctx, requested)
+	if err != nil {
+		return client.Sheet{}, err
 	}
-	var entry record
-	r.runCommand(seenCount, func() {
-		entry = r.makeDecision(actionReplace, "")
-		for _, otherID := range otherIDs {
-			targetID := r.findSheet(otherID)
-			r.checkRerun(targetID)
-			if r.err == nil && (targetID == r.id || r.versions[targetID].day != r.getSheet().day) {
-				r.err = newError(client.CodeInvalidRequest, "sheet %q cannot replace %q; expected another sheet of the same day", id, otherID)
-			}
-			entry.Others = append(entry.Others, targetID)
-		}
-		r.replaceSheets(entry, func(target *version) bool { return slices.Contains(entry.Others, target.id) || r.keepsTotals(target) })
-	})
-	return r.finishCommand(effect{isCounted: true, replacedIDs: entry.Others})
-}
-
-// keepsTotals reports whether no total leaves the sum if the sheet replaces target.
-func (r *request) keepsTotals(target *version) bool {
-	own := r.getSheet()
-	return own.state != client.SheetCounted || !target.isLive() || !r.records.dropsTotals(own.tallyJob, target.tallyJob)
-}
-
-// replaceSheets records the intent first, so the sheet is undecided while a target still counts.
-// It leaves a target that another sheet has replaced meanwhile, or that isAllowed refuses.
-func (r *request) replaceSheets(intent record, isAllowed func(target *version) bool) {
-	r.loadOriginals(intent.Others)
-	if r.err != nil {
-		return
-	}
-	own := r.getSheet()
-	isDone := func(id string) bool {
-		target := r.versions[id]
-		return slices.Contains(own.targetIDs, id) && (target.head != nil || own.state == client.SheetRejected && slices.Contains(target.successorIDs, r.id))
-	}
-	isNamedDone := !slices.ContainsFunc(intent.Others, func(id string) bool { return !isDone(id) })
-	intent.Others = r.expandTargets(intent.Others)
-	openIDs := slices.DeleteFunc(slices.Clone(intent.Others), isDone)
-	if len(openIDs) == 0 {
-		return
-	}
-	// A repetition continues the interrupted decision, so that one undo cancels all of it.
-	if last := own.getLastStored(); last.Action == actionReplace && last.IsImplicit == intent.IsImplicit &&
-		!slices.ContainsFunc(openIDs, func(id string) bool {
-			return !slices.Contains(last.Others, id) || hasToken(r.versions[id].entries, last.Token)
-		}) {
-		intent.Token = last.Token
-	} else if isNamedDone {
-		return
-	}
-	replacedIDs := slices.DeleteFunc(openIDs, func(id string) bool { return r.versions[id].head != nil || !isAllowed(r.versions[id]) })
-	r.linkTargets(intent.Others)
-	r.appendToSheet(r.id, intent)
-	if r.err != nil || !hasToken(listEffective(r.getSheet().entries), intent.Token) {
-		return // it was undone before the request was repeated
-	}
-	if intent.IsImplicit {
-		for _, id := range intent.Others { // also those that it does not replace yet
-			r.copyStoredQuestion(id)
+	command.ID, command.OtherIDs = loaded.FindFileID(command.ID), slices.Clone(command.OtherIDs)
+	for index, id := range command.OtherIDs {
+		command.OtherIDs[index] = loaded.FindFileID(id)
+		if err := s.addOtherProgram(ctx, &loaded, command.OtherIDs[index]); err != nil {
+			return client.Sheet{}, err
 		}
 	}
-	for _, id := range replacedIDs {
-		r.appendToSheet(id, record{Action: actionReplaced, Token: intent.Token, Others: []string{r.id}})
+	decision, err := loaded.MakeEvent(command)
+	if err != nil {
+		return client.Sheet{}, err
 	}
-}
-
-// expandTargets adds the original of a copy among ids, the sheet that a failed correction was meant to replace, and the failed corrections of each.
-func (r *request) expandTargets(ids []string) []string {
-	ids = slices.Clone(ids)
-	for index := 0; index < len(ids); index++ {
-		target := r.versions[ids[index]]
-		for _, id := range slices.Sorted(maps.Keys(r.versions)) {
-			other := r.versions[id]
-			isIntended := slices.Contains(target.targetIDs, id) && !slices.Contains(target.answeredIDs, id)
-			isCorrection := other.correctedID == target.id && !other.isWithdrawn || slices.Contains(target.successorIDs, id)
-			isRelated := id == target.copiedID || !target.isLive() && isIntended || (isIntended || isCorrection) && other.state == client.SheetRejected && other.head == nil
-			if isRelated && id != r.id && !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
+	if decision == nil {
+		return loaded.CheckEffect(command)
 	}
-	return ids
-}
-
-// linkTargets must precede any entry that names targetIDs, so that a request finds all versions from any of them.
-func (r *request) linkTargets(targetIDs []string) {
-	for _, id := range targetIDs {
-		r.appendToSheet(id, record{Action: actionName, Token: hashKey(r.id), Others: []string{r.id}})
+	state, err := loaded.addEvents(decision).CheckEffect(command)
+	if err != nil {
+		return state, err
 	}
-}
-
-// Assign puts a sheet, with all its versions, in the sum of day, which may be [client.NoDay].
-func (s *Service) Assign(ctx context.Context, id string, seenCount int, day string) (client.Sheet, error) {
-	r := s.newRequest(ctx)
-	if day != client.NoDay {
-		_, r.err = FormatDayPrefix(day)
+	if requested.otherDay != "" {
+		s.claimSites(ctx, requested.otherDay, &state, nil)
 	}
-	r.isListingReused = true // a sum reports a revision that is added later
-	r.id = r.findNamedSheet(id)
-	r.checkRerun(r.id)
-	r.runCommand(seenCount, func() {
-		versions, entry := r.listVersions(r.getSheet()), r.makeDecision(actionAssign, "")
-		entry.Day = day
-		moved := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.day == day && v.isDated })
-		// A repetition continues the interrupted decision, so that one undo cancels all of it.
-		if last := r.getSheet().getLastStored(); last.Action == actionAssign && last.Day == day &&
-			!slices.ContainsFunc(moved, func(v *version) bool { return hasToken(v.entries, last.Token) }) {
-			entry.Token = last.Token
-		}
-		for _, v := range versions {
-			if r.err == nil {
-				r.err = r.announceDay(ctx, v.id, day)
-			}
-			r.indexAssignedContent(v, day)
-		}
-		for _, v := range moved {
-			r.appendToSheet(v.id, entry)
-		}
-		for _, v := range versions {
-			r.updateIndex(v.id)
-		}
-	})
-	return r.openSheet(r.id).finishCommand(effect{day: day})
+	_, err = s.appendEvent(ctx, decision)
+	return state, err
 }
 
-// listVersions returns v, and then the sheets that are connected with it by replacements that are in effect or intended.
-func (r *Resolution) listVersions(v *version) []*version {
-	heads := []*version{v.getCurrent()}
-	var others []*version
-	for index := 0; index < len(heads); index++ {
-		others = append(others, heads[index].lineage...)
-		for _, other := range r.versions {
-			if other.head == nil && !slices.Contains(heads, other) && (isMeantToReplace(heads[index], other) || isMeantToReplace(other, heads[index])) {
-				heads = append(heads, other)
-			}
-		}
+// addOtherProgram adds the job id if loaded lacks it, as it does one of another program than tally that no event names yet.
+func (s *Service) addOtherProgram(ctx context.Context, loaded **snapshot, id string) error {
+	if _, isFound := (*loaded).GetSheet(id); isFound || GetDay(id) != "" || CheckJobID(id) != nil {
+		return nil //nolint:nilerr // no job has that ID, which the command reports
 	}
-	others = slices.DeleteFunc(others, func(other *version) bool { return other == v || other.aliasedID != "" })
-	slices.SortFunc(others, compareOrder)
-	return slices.Insert(others, 0, v)
+	saved, err := s.events.ReadJob(ctx, id, 0)
+	if saved != nil {
+		records := NewRecords(false)
+		records.parsed = (*loaded).GetRecords().Clone()
+		records.AddJob(new(s.events.LoadOutput(ctx, id, saved)))
+		*loaded = &snapshot{Resolution: records.parsed.Resolve("")}
+	}
+	return err
 }
 
-// announceDay tells every sum that day has sheets, and under which day's prefix.
-func (s *Service) announceDay(ctx context.Context, id, day string) error {
-	return s.appendEntry(ctx, formatAnnouncementLog(id, day), &record{ID: dayPattern.FindString(id), Day: day}, 0)
+// DecideSites stores a decision whose Day is set, unless one has its ID. Only an owner may change which sites or devices later days wait for.
+func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision, isOwner bool) (client.SiteDecision, error) {
+	action, isStored := resolver.SiteActions[decision.Action]
+	needsSites := isStored && decision.Action != client.SiteAccept
+	takesDevices := decision.Action == client.SiteAccept || decision.Action == client.SiteRetire
+	isKnown := isStored || takesDevices || decision.Action == client.SiteUndo || decision.Action == client.SiteRegister
+	if !isKnown || needsSites != (len(decision.Sites) > 0) || slices.Contains(decision.Sites, "") || !takesDevices && len(decision.Devices) > 0 {
+		return decision, newError(client.CodeInvalidRequest, "action is %q with the sites %q and the devices %q; expected expect, close, excuse "+
+			"or confirm with sites, accept or retire with optional devices, or register or undo with neither", decision.Action, decision.Sites, decision.Devices)
+	}
+	if err := CheckDay(decision.Day); err != nil {
+		return decision, err
+	}
+	if !isOwner && (changesSiteList(action) || decision.Action == client.SiteRetire) {
+		return decision, errNeedsOwner
+	}
+	decision.ID = cmp.Or(decision.ID, client.GenerateToken())
+	stored := resolver.Event{Action: action, Token: decision.ID, Day: decision.Day, Sites: decision.Sites}
+	var err error
+	switch decision.Action {
+	case client.SiteRegister:
+		decision.Devices = []string{s.getShortDeviceID()}
+		return decision, s.Register(ctx)
+	case client.SiteRetire:
+		decision.Devices, err = s.retireSenders(ctx, decision)
+		return decision, err
+	case client.SiteAccept:
+		decision.Devices, err = s.fillAcceptance(ctx, &stored, decision.Devices)
+	case client.SiteExpect:
+		err = s.hintListedSites(ctx, decision.Sites)
+	case client.SiteClose, client.SiteUndo:
+		err = s.fillCancellation(ctx, &stored, isOwner)
+	}
+	if err == nil {
+		_, err = s.events.Append(ctx, decisionPrefix+resolver.HashKey(stored.Token, string(stored.Action))[:20], encodeJSON(stored))
+	}
+	return decision, err
 }
 
-func formatAnnouncementLog(id, day string) string {
-	return assignmentPrefix + hashKey(day, dayPattern.FindString(id)) + "/"
+var errNeedsOwner = newError(client.CodeForbidden, "changing the list of sites or of senders needs the node's own token, not a guest token")
+
+func changesSiteList(action resolver.Action) bool {
+	return action == resolver.ActionExpectSites || action == resolver.ActionCloseSites
 }
 
-// needsAnnouncement reports whether the sum of v's day finds v only through announceDay.
-func (v *version) needsAnnouncement() bool {
-	return isDay(v.day) && GetDay(v.id) != "" && GetDay(v.id) != v.day
-}
-
-// restoreAnnouncement repeats announceDay, whose record a recovery may have lost.
-func (s *Service) restoreAnnouncement(ctx context.Context, v *version) error {
-	if !v.needsAnnouncement() {
+// fillCancellation completes a closure with the expectations that it overrides, or an event without an action as an undo.
+func (s *Service) fillCancellation(ctx context.Context, stored *resolver.Event, isOwner bool) error {
+	loaded, err := s.loadWhole(ctx, scope{day: stored.Day})
+	switch {
+	case err != nil:
+		return err
+	case stored.Action == resolver.ActionCloseSites:
+		stored.Seen = loaded.ListExpectationIDs(stored.Sites)
 		return nil
 	}
-	return s.announceDay(ctx, v.id, v.day)
+	undone := loaded.FindSiteDecision(stored.Token)
+	if undone == nil {
+		return newError(client.CodeNotFound, "no decision about sites has the ID %q", stored.Token)
+	}
+	if !isOwner && changesSiteList(undone.Action) {
+		return errNeedsOwner
+	}
+	*stored = resolver.Event{Action: resolver.ActionUndo, Token: stored.Token}
+	return nil
 }
 
-// Undo cancels a decision about a sheet, in every log that has it. Only an owner may cancel an assignment.
-func (s *Service) Undo(ctx context.Context, id, token string, isOwner bool) (client.Sheet, error) {
-	r := s.newRequest(ctx)
-	r.id = r.findNamedSheet(id)
-	if r.err == nil && !hasToken(r.getSheet().entries, token) {
-		r.err = newError(client.CodeNotFound, "sheet %q has no decision with the ID %q", id, token)
+// selectSenders returns the named devices that the sum of day waits for or, without names, all. It omits those that answer.
+func (s *Service) selectSenders(ctx context.Context, day string, devices []string, includesAccepted bool) (*daySnapshot, []*resolver.Sender, error) {
+	loaded, err := s.loadDay(ctx, day)
+	if err = cmp.Or(err, loaded.checkFailures()); err != nil {
+		return nil, nil, err
 	}
-	if r.err == nil && !isOwner && hasEntry(r.getSheet().entries, record{Action: actionAssign, Token: token}) {
-		r.err = newError(client.CodeForbidden, "undoing an assignment needs the node's own token, not a guest token")
-	}
-	// A replacement's intent is cancelled last, so that an interruption leaves a question.
-	r.repeatOnConflict(func() {
-		for _, isIntent := range []bool{false, true} {
-			for _, v := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
-				if hasToken(v.entries, token) && hasEntry(v.entries, record{Action: actionReplace, Token: token}) == isIntent {
-					r.appendToSheet(v.id, record{Action: actionUndo, Token: token})
-					r.updateIndex(v.id)
-				}
-			}
+	known := loaded.ListSenders(day, loaded.conditions)
+	for _, device := range devices {
+		if _, isInView := loaded.conditions.Devices[device]; known[device] == nil && !isInView && !loaded.IsRetired(device) {
+			return nil, nil, newError(client.CodeNotFound, "no sum of %s waits for a device %q; expected the eight digits that the sum shows", day, device)
 		}
-	})
-	return r.openSheet(r.id).finishCommand(effect{undoneToken: token})
+	}
+	senders := loaded.ListAwaited(day, loaded.conditions)
+	if includesAccepted {
+		senders = loaded.ListUnfinished(day, loaded.conditions)
+	}
+	return loaded, slices.DeleteFunc(senders, func(sender *resolver.Sender) bool {
+		return loaded.conditions.Devices[sender.Device].HasAnswered || len(devices) > 0 && !slices.Contains(devices, sender.Device)
+	}), nil
+}
+
+func (s *Service) fillAcceptance(ctx context.Context, stored *resolver.Event, devices []string) (accepted []string, _ error) {
+	loaded, senders, err := s.selectSenders(ctx, stored.Day, devices, false)
+	if err != nil {
+		return nil, err
+	}
+	if earlier := loaded.FindSiteDecision(stored.Token); earlier != nil {
+		return earlier.ListAbsentDevices(), nil
+	}
+	for _, sender := range senders {
+		stored.Absences = append(stored.Absences, sender.Absence)
+	}
+	stored.RecoveryEpoch, stored.HasRefusedFork = loaded.conditions.RecoveryEpoch, loaded.conditions.HasRefusedFork
+	return stored.ListAbsentDevices(), nil
+}
+
+func (s *Service) retireSenders(ctx context.Context, decision client.SiteDecision) (retired []string, _ error) {
+	_, senders, err := s.selectSenders(ctx, decision.Day, decision.Devices, true)
+	for _, sender := range senders {
+		retired = append(retired, sender.Device)
+	}
+	return retired, cmp.Or(err, runConcurrently(senders, func(sender *resolver.Sender) error { return s.retireSender(ctx, sender.Device, max(1, sender.Number)) }))
 }

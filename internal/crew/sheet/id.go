@@ -2,141 +2,147 @@ package sheet
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
-	"unicode"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/sheet/legacy"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
+	"cepheid.example/ceres/internal/crew/template"
+	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
 	// ProgramName is the built-in program that reads sheets.
-	ProgramName = "tally"
+	ProgramName = resolver.ProgramName
+	// SharedFilePrefix starts the IDs of the jobs that store published files.
+	SharedFilePrefix = model.SharedFilePrefix
+	// eventVariable is the environment variable of a sheet's job that holds its event.
+	eventVariable = "CERES_SHEET"
+	// tokenSize is the number of hexadecimal digits of a token and of a fingerprint.
+	tokenSize = 12
+)
 
-	maxNameSize = 100
-	// idFingerprintSize is the number of hexadecimal digits that tell apart the sheets of one day.
-	idFingerprintSize = 12
+// The prefixes of job IDs; see doc.go.
+const (
+	reservedPrefix = "ceres/"
+	eventPrefix    = ProgramName + "/" + reservedPrefix
+	decisionPrefix = eventPrefix + "event/"
+	senderPrefix   = eventPrefix + "sender/"
+	finishPrefix   = eventPrefix + "finish/"
 )
 
 var (
-	dayPattern        = regexp.MustCompile(`^` + ProgramName + `/\d{4}-\d\d-\d\d/`)
-	copyNumberPattern = regexp.MustCompile(`\s*\(\d+\)(\.\w+)?$`)
+	eventProgram  = event.ProgramDigest.String()
+	tallyPrograms = programs.ListDigests(ProgramName)
 )
 
-// FormatDayPrefix returns the start of the job IDs of a day.
-func FormatDayPrefix(day string) (string, error) {
-	_, err := time.Parse(time.DateOnly, day)
-	if err != nil {
-		return "", newError(client.CodeInvalidRequest, "day is %q; expected a date such as 2027-01-08", day)
+// GetDay returns the day that a job ID names, or "".
+func GetDay(id string) string { return resolver.GetDay(id) }
+
+// FormatDevice returns the short ID of a device in events.
+func FormatDevice(device model.DeviceID) string { return resolver.FormatDevice(device) }
+
+// JoinSites returns the first few names, and the number of the others.
+func JoinSites(names []string) string { return resolver.JoinSites(names) }
+
+// CheckDay refuses anything but a date.
+func CheckDay(day string) error {
+	if !resolver.IsDay(day) {
+		return newError(client.CodeInvalidRequest, "day is %q; expected a date such as 2027-01-08", day)
 	}
-	return ProgramName + "/" + day + "/", nil
+	return nil
 }
 
-// DeriveID returns the job ID of content under options, whose Day must be set
-// unless Replaces is. Content that the mesh already has keeps its first ID.
-func DeriveID(options client.SheetOptions, content []byte) (string, error) {
-	return formatID(options, computeFingerprint(content))
+func isToken(text string) bool {
+	return len(text) == tokenSize && strings.Trim(text, "0123456789abcdef") == ""
 }
 
-func formatID(options client.SheetOptions, fingerprint string) (string, error) {
-	suffix := "@" + fingerprint[:idFingerprintSize]
+// FormatID returns the job ID of a file that is sent with options and token. options.Day must be set unless Replaces is.
+// The ID of a correction starts like that of its target, so that a listing of a day has all versions of its sheets.
+func FormatID(options client.SheetOptions, token string) (string, error) {
+	if !isToken(token) {
+		return "", newError(client.CodeInvalidRequest, "token is %q; expected %d lowercase hexadecimal digits", token, tokenSize)
+	}
 	if options.Replaces == "" {
-		prefix, err := FormatDayPrefix(options.Day)
-		return prefix + cleanName(options.Name) + suffix, err
+		return resolver.FormatDayPrefix(options.Day) + resolver.CleanName(options.Name) + "@" + token, CheckDay(options.Day)
 	}
-	originalID, _ := splitRevisions(strings.TrimSuffix(options.Replaces, movedSuffix))
-	stem, _ := cutFingerprint(originalID)
-	if model.ValidateJobID(stem+suffix) != nil {
-		return "", newError(client.CodeInvalidRequest, "job ID %q cannot be corrected; expected UTF-8 of at most %d bytes", options.Replaces, model.MaxJobIDSize-len(suffix))
+	stem, _ := resolver.SplitRevisions(legacy.TrimAlias(options.Replaces))
+	if index := strings.LastIndexByte(stem, '@'); index >= 0 && isToken(stem[index+1:]) {
+		stem = stem[:index]
 	}
-	return stem + suffix, nil
-}
-
-// cleanName returns a file name as one path segment that needs no quoting in a shell.
-func cleanName(name string) string {
-	name = copyNumberPattern.ReplaceAllString(name[strings.LastIndexAny(name, `/\`)+1:], "$1")
-	cleaned := strings.Join(strings.FieldsFunc(norm.NFC.String(name), func(character rune) bool {
-		return !unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) && !strings.ContainsRune("._-", character)
-	}), "-")
-	return strings.ToValidUTF8(cleaned[:min(len(cleaned), maxNameSize)], "")
+	if model.ValidateJobID(stem+"@"+token) != nil || model.ValidateJobID(options.Replaces) != nil || strings.HasPrefix(stem, reservedPrefix) {
+		return "", newError(client.CodeInvalidRequest, "job ID %q cannot be corrected; expected that of a sheet, in UTF-8 of at most %d bytes",
+			options.Replaces, model.MaxJobIDSize-tokenSize-1)
+	}
+	return stem + "@" + token, nil
 }
 
 // computeFingerprint hashes content without what an editor changes by merely
-// saving it: the byte-order mark, UTF-16, line endings and trailing blank lines.
+// saving it: the byte-order mark, UTF-16, line endings and empty lines.
 func computeFingerprint(content []byte) string {
 	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
 	if err == nil && bytes.IndexByte(text, 0) < 0 {
 		content = bytes.Join(bytes.FieldsFunc(text, func(character rune) bool { return character == '\r' || character == '\n' }), []byte("\n"))
 	}
+	return computeDigest(content)[:tokenSize]
+}
+
+func computeDigest(content []byte) string {
 	digest := sha256.Sum256(content)
 	return hex.EncodeToString(digest[:])
 }
 
-// cutFingerprint splits "STEM@FINGERPRINT". Any other ID is its own stem.
-func cutFingerprint(id string) (stem, fingerprint string) {
-	index := len(id) - idFingerprintSize - 1
-	if index < 0 || id[index] != '@' || strings.Trim(id[index+1:], "0123456789abcdef") != "" {
-		return id, ""
-	}
-	return id[:index], id[index+1:]
-}
-
-// GetDay returns the day that a job ID names, or "".
-func GetDay(id string) string {
-	return strings.Trim(strings.TrimPrefix(dayPattern.FindString(id), ProgramName), "/")
-}
-
-// getDirectory returns the prefix of the ID's day, or else the original ID up to its last slash.
-func getDirectory(id string) string {
-	originalID, _ := splitRevisions(id)
-	return cmp.Or(dayPattern.FindString(id), originalID[:strings.LastIndexByte(originalID, '/')+1])
-}
-
-// formatSheetLog returns the name of a sheet's log. It omits the file's name, so equal content has one log per day.
-func formatSheetLog(id string) string {
-	if _, fingerprint := cutFingerprint(id); fingerprint != "" && dayPattern.MatchString(id) {
-		id = getDirectory(id) + "@" + fingerprint
-	}
-	const maxStemSize = 200
-	if len(id) > maxStemSize {
-		id = strings.ToValidUTF8(id[:maxStemSize], "") + hashKey(id)
-	}
-	return id + sheetLogSuffix
-}
-
-// cutLogIndex splits the ID of a log's entry into the log's name and the index. The index of any other ID is -1.
-func cutLogIndex(id string) (log string, index int) {
-	start := strings.LastIndexByte(id, '/') + 1
-	number, err := strconv.ParseUint(id[start:], 10, 31)
-	if err != nil {
-		return id, -1
-	}
-	return id[:start], int(number)
-}
-
-func hashKey(key ...string) string {
-	digest := sha256.Sum256([]byte(strings.Join(key, "\x00")))
-	return hex.EncodeToString(digest[:16])
-}
-
-// CheckJobID refuses the IDs under which this or an earlier release stores records.
+// CheckJobID refuses the IDs under which this or an earlier release stores events and records.
 func CheckJobID(id string) error {
-	log, index := cutLogIndex(id)
-	if index >= 0 && strings.HasSuffix(log, sheetLogSuffix) ||
-		slices.ContainsFunc([]string{indexPrefix, assignmentPrefix, undatedPrefix}, func(prefix string) bool { return strings.HasPrefix(id, prefix) }) ||
-		slices.ContainsFunc([]string{undecidedSuffix, confirmedSuffix, datedSuffix, movedSuffix}, func(suffix string) bool { return strings.HasSuffix(id, suffix) }) {
+	if strings.HasPrefix(id, reservedPrefix) || strings.HasPrefix(id, eventPrefix) || isPartID(id) || legacy.IsReservedID(id) {
 		return newError(client.CodeInvalidRequest, "job ID %q is reserved for the records of sheets and shared files; choose another ID", id)
 	}
 	return nil
+}
+
+// IsHidden reports whether a listing of prefix omits a job: an event, or a published file unless prefix selects only those.
+func IsHidden(id string, spec model.Spec, prefix string) bool {
+	if strings.HasPrefix(id, SharedFilePrefix) {
+		return !strings.HasPrefix(prefix, SharedFilePrefix)
+	}
+	_, revisionNumbers := resolver.SplitRevisions(id) // the first release stored a withdrawal as a revision
+	return spec.Program.Digest == event.ProgramDigest && revisionNumbers == nil
+}
+
+// IsEvent reports whether a job, given the digest of its program, is an event or a record about sheets.
+func IsEvent(id, program string) bool {
+	return program == eventProgram && (isOwnEventID(id) || legacy.IsSource(id, program))
+}
+
+// IsResolverInput reports whether the sum of some day may depend on a job, given the digest of its program.
+func IsResolverInput(id, program string) bool {
+	if program == eventProgram {
+		return IsEvent(id, program) || strings.HasPrefix(id, template.Prefix)
+	}
+	return GetDay(id) != "" || slices.Contains(tallyPrograms, program)
+}
+
+// ListInputPrefixes returns the ID prefixes of the jobs on which the states of the sheets under prefix depend.
+func ListInputPrefixes(prefix string) []string {
+	const tallyPrefix = ProgramName + "/"
+	switch {
+	case prefix == "":
+		return []string{""}
+	case strings.HasPrefix(tallyPrefix, prefix), strings.HasPrefix(prefix, tallyPrefix):
+		return []string{prefix[:min(len(prefix), len(tallyPrefix))], legacy.SiteDecisionLog, template.Prefix}
+	}
+	return []string{prefix, eventPrefix, template.Prefix}
+}
+
+// DescribeFailure returns the whole reason why a job did not succeed, or "" if it did.
+func DescribeFailure(outcome *model.Outcome) string {
+	return client.DescribeFailure(outcome.Limit.String(), outcome.ExitCode, string(outcome.Stderr))
 }

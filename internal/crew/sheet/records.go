@@ -1,196 +1,147 @@
 package sheet
 
 import (
-	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/supply"
+	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/sheet/legacy"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
+	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// Records is the input of the resolver: the jobs of sheets, and the records about them. Add is safe for concurrent use.
+const (
+	pendingReason    = "it is saved, and its outcome is not available yet"
+	lostOutputReason = "its output cannot be read now; if that lasts, send the file again, or withdraw it"
+)
+
+// Records sorts jobs into the input of the resolver and that of a conversion. Its Add methods are safe for concurrent use.
 type Records struct {
-	// AcceptsAnyOutput counts a job whose output is missing or not that of tally.
-	AcceptsAnyOutput bool
+	parsed *resolver.Records
+	// acceptsSettlement, if set, selects the events that end a sum's wait for a device.
+	acceptsSettlement func(id string) bool
 
-	mutex      sync.Mutex
-	jobs       map[string]*tallyJob
-	logs       map[string][]*record // by name; a record outside any log is under its ID
-	pendingIDs []string             // of the records whose values are not committed yet
-	// names holds each spelling once, so that a row takes 16 bytes. keys holds their folded forms.
-	names, keys []supply.Name
-	siteKeys    []string // of the same names, by supply.FoldSite
-	nameIndexes map[supply.Name]int
+	mutex sync.Mutex
+	// sources holds the jobs of earlier releases by the day in their IDs.
+	sources map[string][]*legacy.Job
+	// values holds the stored conversions and the headers of summaries by their IDs.
+	values      map[string][]byte
+	jobIDs      map[string]bool
+	usesAnswers bool
+	answers     template.Answers
 }
 
-// tallyJob is a sheet without its decisions.
-type tallyJob struct {
-	id           string
-	spec         client.Spec
-	state        client.SheetState // counted if it has totals
-	reason       string
-	outputDigest string
-	contentKey   string // see formatContentKey
-	omissions    []string
-	kind         supply.Kind
-	rows         []row
-	// sites holds the sorted keys of its sites, and siteNames their spellings.
-	sites, siteNames []string
+// NewRecords returns an empty set. With acceptsAnyOutput, a job counts although its output is missing or not that of tally.
+func NewRecords(acceptsAnyOutput bool) *Records {
+	parsed := resolver.NewRecords()
+	parsed.AcceptsAnyOutput = acceptsAnyOutput
+	return &Records{parsed: parsed, sources: map[string][]*legacy.Job{}, values: map[string][]byte{}, jobIDs: map[string]bool{}}
 }
 
-type row struct {
-	nameIndex int
-	quantity  supply.Quantity
-}
-
-// formatContentKey is equal for two jobs that are copies. The input alone decides that for the releases of tally.
-func formatContentKey(spec client.Spec, outputDigest string) string {
-	if slices.Contains(tallyPrograms, spec.Program) {
-		return spec.InputSHA256
-	}
-	return hashKey(spec.InputSHA256, outputDigest, fmt.Sprintf("%q %q %v", spec.Arguments, spec.Environment, spec.SharedInputs))
-}
-
-func (j *tallyJob) hasSite(site string) bool {
-	_, isFound := slices.BinarySearch(j.sites, site)
-	return isFound
-}
-
-// NewRecords returns an empty set.
-func NewRecords() *Records {
-	return &Records{jobs: map[string]*tallyJob{}, logs: map[string][]*record{}, nameIndexes: map[supply.Name]int{}}
-}
-
-// AddOutcome is Add for a job whose outcome is nil while it is pending.
-func (r *Records) AddOutcome(id string, spec model.Spec, outcome *model.Outcome, output []byte) {
-	listed := client.ListedJob{ID: id, Spec: client.Spec{Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:])}}
-	if spec.Parameters != "" { // only formatContentKey reads them
-		listed.Spec.Arguments = []string{string(spec.Parameters)}
-	}
-	if outcome != nil {
-		listed.Result = &client.ListedResult{
-			Output: output, OutputSHA256: hex.EncodeToString(outcome.OutputRef.Digest[:]), Stderr: string(outcome.Stderr), Failure: DescribeFailure(outcome),
-		}
-	}
-	r.Add(&listed)
-}
-
-// Add takes one job of a listing with records and outputs. It keeps no reference to the output.
-func (r *Records) Add(listed *client.ListedJob) {
-	if strings.HasPrefix(listed.ID, SharedFilePrefix) {
-		return
-	}
-	if _, revisionNumbers := splitRevisions(listed.ID); listed.Spec.Program == recordProgram && revisionNumbers == nil {
-		r.addRecord(listed)
-		return
-	}
-	added := &tallyJob{id: listed.ID, spec: listed.Spec, state: client.SheetCounted}
-	var totals []supply.Total
-	switch result := listed.Result; {
-	case listed.Spec.Program == recordProgram:
-		added.state = client.SheetWithdrawn
-	case result == nil:
-		added.state, added.reason = client.SheetPending, "it is saved, and its outcome is not available yet"
-	case result.Failure != "":
-		added.state, added.reason = client.SheetRejected, result.Failure
+// AddJob takes a job of the mesh or of a data directory.
+func (r *Records) AddJob(job *event.Job) {
+	parameters := job.Spec.Parameters.Decode()
+	added := &legacy.Job{Program: job.Spec.Program.Digest.String(), Job: resolver.Job{
+		ID: job.ID, ContentKey: hex.EncodeToString(job.Spec.Input.Digest[:]), Arguments: parameters.Arguments,
+		OriginTime: time.Unix(int64(job.Origin.UnixSeconds), 0),
+	}}
+	switch outcome := job.Outcome; {
+	case outcome == nil:
+		added.PendingReason = pendingReason
+	case job.LacksOutput:
+		added.PendingReason = lostOutputReason
 	default:
-		var err error
-		totals, err = supply.ParseTotals(result.Output)
-		if err != nil && !r.AcceptsAnyOutput {
-			added.state, added.reason = client.SheetRejected, fmt.Sprintf("its output is not that of %s: %v", ProgramName, err)
-		}
-		added.outputDigest, added.kind = result.OutputSHA256, supply.ParseKind(result.Stderr)
-		for _, omission := range supply.ParseOmissions(result.Stderr) {
-			added.omissions = append(added.omissions, string(omission))
-		}
+		added.Output, added.OutputDigest = outcome.Output, hex.EncodeToString(outcome.OutputRef.Digest[:])
+		added.Stderr, added.Failure = string(outcome.Stderr), DescribeFailure(outcome)
 	}
-	added.contentKey = formatContentKey(listed.Spec, added.outputDigest)
-	r.addJob(added, totals)
+	r.addJob(added, parameters.Environment, fmt.Sprint(parameters.SharedInputs))
 }
 
-func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.jobs[added.id], added.rows = added, make([]row, len(totals))
-	siteNames := map[string]string{}
-	for index, total := range totals {
-		nameIndex, isKnown := r.nameIndexes[total.Name]
-		if !isKnown {
-			nameIndex = len(r.names)
-			r.nameIndexes[total.Name], r.names, r.keys = nameIndex, append(r.names, total.Name), append(r.keys, total.Fold())
-			r.siteKeys = append(r.siteKeys, supply.FoldSite(total.Site))
-		}
-		added.rows[index] = row{nameIndex, total.Quantity}
-		if index == 0 || totals[index-1].Site != total.Site {
-			siteNames[r.siteKeys[nameIndex]] = r.names[nameIndex].Site
-		}
+// AddListedJob takes a job of the API's listing with records and outputs.
+func (r *Records) AddListedJob(listed *client.ListedJob) {
+	added := &legacy.Job{Program: listed.Spec.Program, Job: resolver.Job{ID: listed.ID, ContentKey: listed.Spec.InputSHA256, Arguments: listed.Spec.Arguments}}
+	if listed.Origin != nil {
+		added.OriginTime = listed.Origin.Time
 	}
-	added.sites = slices.Sorted(maps.Keys(siteNames))
-	for _, site := range added.sites {
-		added.siteNames = append(added.siteNames, siteNames[site])
+	if result := listed.Result; result == nil {
+		added.PendingReason = pendingReason
+	} else {
+		added.Output, added.OutputDigest, added.Stderr, added.Failure = result.Output, result.OutputSHA256, result.Stderr, result.Failure
 	}
+	r.addJob(added, listed.Spec.Environment, fmt.Sprint(listed.Spec.SharedInputs))
 }
 
-func (r *Records) addRecord(listed *client.ListedJob) {
-	if slices.ContainsFunc(indexPrefixes, func(prefix string) bool { return strings.HasPrefix(listed.ID, prefix) }) {
+func (r *Records) addJob(job *legacy.Job, environment map[string]string, sharedInputs string) {
+	isTally, isEvent := slices.Contains(tallyPrograms, job.Program), job.Program == eventProgram
+	if strings.HasPrefix(job.ID, model.SharedFilePrefix) || isEvent && !IsResolverInput(job.ID, job.Program) {
 		return
 	}
-	if listed.Result == nil {
+	sent := &resolver.Event{}
+	if isTally && json.Unmarshal([]byte(environment[eventVariable]), sent) == nil && sent.Action == resolver.ActionSend {
+		job.Sent = sent
+	}
+	isSource := job.Sent == nil && legacy.IsSource(job.ID, job.Program) && (!isEvent || len(job.Arguments) == 0 && !isOwnEventID(job.ID))
+	r.mutex.Lock()
+	if isSource {
+		r.sources[GetDay(job.ID)] = append(r.sources[GetDay(job.ID)], job)
+	}
+	r.jobIDs[job.ID], r.usesAnswers = true, r.usesAnswers || isTally && template.HasAnswers(job.Arguments)
+	r.mutex.Unlock()
+	switch {
+	case isEvent && isSource:
+		if job.PendingReason != "" {
+			r.parsed.AddPendingEvent(job.ID)
+		}
+	case isEvent:
+		r.addEvent(job)
+	default:
+		if !isTally { // the input alone decides which jobs are copies only for the releases of tally
+			job.ContentKey = resolver.HashKey(job.ContentKey, job.OutputDigest, fmt.Sprintf("%q %q %s", job.Arguments, environment, sharedInputs))
+		}
+		r.parsed.AddJob(&job.Job)
+	}
+}
+
+func isOwnEventID(id string) bool { return strings.HasPrefix(id, eventPrefix) || isPartID(id) }
+
+func (r *Records) addEvent(job *legacy.Job) {
+	value, isKnown := job.Output, job.PendingReason == ""
+	if len(job.Arguments) == 1 {
+		value, isKnown = []byte(job.Arguments[0]), true
+	}
+	var parsed resolver.Event
+	switch {
+	case strings.HasPrefix(job.ID, template.Prefix):
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.pendingIDs = append(r.pendingIDs, listed.ID)
-		return
-	}
-	log, _ := cutLogIndex(listed.ID)
-	r.addEntries(log, parseRecord(listed.ID, listed.Result.Output))
-}
-
-func (r *Records) addEntries(log string, entries ...*record) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, entry := range entries {
-		position, isKnown := slices.BinarySearchFunc(r.logs[log], entry.index, func(known *record, index int) int { return cmp.Compare(known.index, index) })
-		if !isKnown {
-			r.logs[log] = slices.Insert(r.logs[log], position, entry)
-		} else if entry.Action != "" { // it may have been lost, and written again
-			r.logs[log][position] = entry
+		r.answers.AddEvent(job.ID, value)
+	case !strings.HasPrefix(job.ID, decisionPrefix) && !strings.HasPrefix(job.ID, senderPrefix) && !strings.HasPrefix(job.ID, finishPrefix):
+		if isKnown { // one that is missing is computed again
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.values[job.ID] = value
 		}
+	case !isKnown || json.Unmarshal(value, &parsed) != nil:
+		r.parsed.AddPendingEvent(job.ID)
+	case parsed.Action != resolver.ActionFinish && parsed.Action != resolver.ActionRetire || r.acceptsSettlement == nil || r.acceptsSettlement(job.ID):
+		r.parsed.AddEvent(job.ID, parsed)
 	}
 }
 
-// listDifferences returns the totals in which two sheets differ, starting with those that only other has.
-func (r *Records) listDifferences(own, other *tallyJob) []client.Difference {
-	var differences []client.Difference
-	indexes := map[supply.Name]int{}
-	for _, source := range []*tallyJob{other, own} {
-		for _, row := range source.rows {
-			key, name := r.keys[row.nameIndex], r.names[row.nameIndex]
-			if _, isKnown := indexes[key]; !isKnown {
-				indexes[key] = len(differences)
-				differences = append(differences, client.Difference{Site: name.Site, Item: name.Item, Unit: name.Unit})
-			}
-			if source == own {
-				differences[indexes[key]].Quantity = row.quantity.String()
-			} else {
-				differences[indexes[key]].OtherQuantity = row.quantity.String()
-			}
-		}
+// Resolve converts the records of earlier releases in memory, unless a stored conversion covers them. Nothing may be added afterwards.
+func (r *Records) Resolve(prefix string) *resolver.Resolution {
+	current := r.findConversion(nil)
+	if current == nil {
+		current = r.convert()
 	}
-	dropped := slices.DeleteFunc(slices.Clone(differences), func(total client.Difference) bool { return total.Quantity != "" })
-	changed := slices.DeleteFunc(differences, func(total client.Difference) bool {
-		return total.Quantity == "" || total.Quantity == total.OtherQuantity
-	})
-	return append(dropped, changed...)
-}
-
-// dropsTotals reports whether other has a site, item and unit that own lacks.
-func (r *Records) dropsTotals(own, other *tallyJob) bool {
-	differences := r.listDifferences(own, other)
-	return len(differences) > 0 && differences[0].Quantity == ""
+	r.applyConversion(current, func(string) bool { return true })
+	r.parsed.CheckArguments = r.answers.Check
+	return r.parsed.Resolve(prefix)
 }

@@ -4,329 +4,231 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// indexingTimeout is how long a node waits to index a sheet whose sender has not waited for tally.
-const indexingTimeout = time.Minute
+const (
+	// outcomeTimeout bounds the wait for an outcome without which a request cannot continue.
+	outcomeTimeout = 10 * time.Second
+	// hintingTimeout is how long a node waits to claim the sites of a sheet whose sender has not waited for tally.
+	hintingTimeout = time.Minute
+)
 
-// sending is one call of Send.
+// sending is one call of Send or SendDraft.
 type sending struct {
-	*request
-	client.SheetSubmission
-	fingerprint string
-	queued      Queued // zero unless isQueued
-	isQueued    bool
-	// movedID is the sheet that has the content, and has left the day; see sendAfterMove.
-	movedID string
-	// rerunOf is the sheet whose content runs again under a derived fingerprint, or nil.
-	rerunOf *version
-	// isCorrection means that the sender has set Replaces, and not rerunSheet.
-	isCorrection bool
-	// namedTargetID is Replaces as the sender has set it.
-	namedTargetID string
-	// arguments are those of tally, with the answers about the sheet.
+	*Service
+	Draft
+	content   []byte
 	arguments []string
+	wait      time.Duration
+	// isDelayed means that the file has waited in an outbox or a client, and so may be older than any decision.
+	isDelayed bool
 }
 
-func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
-	return &sending{
-		request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content),
-		isCorrection: submission.Replaces != "", namedTargetID: submission.Replaces,
-	}
-}
-
-// isLate reports whether the request has waited in an outbox or a client, and so may be older than a decision.
-func (r *sending) isLate() bool { return r.isQueued || r.IsDelayed }
-
-// Send saves a sheet or a correction, unless its day has that content already, and returns its state.
+// Send saves a sheet or a correction, and returns its state.
 func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (client.Sheet, error) {
-	return s.newSending(ctx, submission).sendSheet()
+	if err := s.checkSize(submission.Content); err != nil {
+		return client.Sheet{}, err
+	}
+	var day client.Today
+	var dayErr error
+	if submission.Replaces == "" {
+		day, dayErr = s.chooseDay(ctx, &submission)
+	}
+	draft, err := s.makeDraft(&submission, day.Day)
+	if err != nil || dayErr != nil || day.Doubt != "" {
+		return makeDayQuestion(draft.ID, day.Doubt), cmp.Or(err, dayErr)
+	}
+	r := &sending{Service: s, Draft: draft, content: submission.Content, wait: submission.Wait, isDelayed: submission.IsDelayed}
+	repeatedID, loaded, err := r.prepare(ctx, true)
+	if err != nil {
+		return client.Sheet{}, err
+	}
+	if submission.Token == "" { // the same request runs again once its arguments or what it has seen have changed
+		tally, _ := s.tally.GetReference() // checkSize has read it
+		r.ID = r.ID[:len(r.ID)-tokenSize] + resolver.HashKey(slices.Concat([]string{r.ID, tally.Digest.String()}, r.arguments, r.Event.Seen)...)[:tokenSize]
+	}
+	state := client.Sheet{Repeated: true}
+	if repeatedID != "" {
+		r.ID = repeatedID
+	} else if state, loaded, err = r.send(ctx); err != nil || submission.Replaces == "" || loaded == nil {
+		return state, err
+	}
+	checked, err := loaded.CheckEffect(resolver.Command{Action: resolver.ActionSend, ID: r.ID, OtherIDs: []string{loaded.FindFileID(submission.Replaces)}})
+	checked.Repeated = state.Repeated
+	return checked, err
 }
 
-func (r *sending) sendSheet() (client.Sheet, error) {
-	tally, err := r.tally.getReference()
-	if size := int(tally.Size) + len(r.Content); err == nil && size > model.MaxPayloadSize {
+func makeDayQuestion(id, doubt string) client.Sheet {
+	return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: doubt}
+}
+
+func (s *Service) checkSize(content []byte) error {
+	tally, err := s.tally.GetReference()
+	if size := int(tally.Size) + len(content); err == nil && size > model.MaxPayloadSize {
 		err = fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, size, model.MaxPayloadSize)
 	}
-	if err != nil || r.err != nil {
-		return client.Sheet{}, cmp.Or(err, r.err)
-	}
-	if r.Replaces != "" {
-		return r.sendCorrection()
-	}
-	day, err := r.openDay(r.ctx, r.SheetOptions, r.getOriginalDay())
-	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
-	if err == nil && idErr == nil {
-		day.Doubt = r.findQueuedDoubt(id, day.Doubt)
-		err = r.err
-	}
-	if err != nil || idErr != nil || day.Doubt != "" {
-		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
-	}
-	r.noteSentDay(day.Day)
-	return r.saveSheet(record{ID: id})
+	return err
 }
 
-// getOriginalDay returns the day on which the sheet was queued or first attempted, or "".
-func (r *sending) getOriginalDay() string {
-	if r.Day != "" {
-		return GetDay(r.queued.ID)
-	}
-	return cmp.Or(GetDay(r.queued.ID), r.SubmittedOn)
-}
-
-// sendCorrection gives the file the day and the kind of the sheet that it replaces.
-func (r *sending) sendCorrection() (client.Sheet, error) {
-	_, r.err = formatID(r.SheetOptions, r.fingerprint)
-	if r.isCorrection && !r.isQueued && r.rerunOf == nil {
-		r.Replaces = r.findNamedSheet(r.Replaces)
-	} else {
-		r.Replaces = r.findSheet(r.Replaces)
-	}
-	if r.err != nil {
-		return r.finish()
-	}
-	target, sent := r.versions[r.Replaces], record{Others: []string{r.Replaces}}
-	r.IsDelivery, sent.IsDated = r.IsDelivery || target.isDelivery, target.isDated
-	if target.day != GetDay(target.id) {
-		sent.Day = target.day
-	}
-	sent.ID, r.err = formatID(r.SheetOptions, r.fingerprint)
-	if target.needsReassignment() {
-		r.err = newError(client.CodeInvalidRequest, "sheet %q has no day, because %s; assign it before correcting it", target.id, unorderedReason)
-	}
-	if target.state == client.SheetRejected && target.outputDigest != "" {
-		r.err = newError(client.CodeInvalidRequest, "job %q is not a sheet: %s", target.id, target.reason)
-	}
-	return r.saveSheet(sent)
-}
-
-// saveSheet writes the first entry of the sheet's log, the job, the site index and the sender's answers, in this order.
-func (r *sending) saveSheet(sent record) (client.Sheet, error) {
-	if r.err == nil && r.rerunOf == nil {
-		r.arguments, r.err = r.Templates.Prepare(r.ctx, template.Sheet{Content: r.Content, Day: cmp.Or(sent.Day, GetDay(sent.ID)), IsDelivery: r.IsDelivery})
-	}
-	r.claimContent(sent)
-	r.linkRerun()
-	isRepeated := r.records.jobs[r.id] != nil
-	r.runTally()
-	if r.err != nil {
-		return r.finish()
-	}
-	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
-		return r.rerunSheet(sent.ID, fingerprint)
-	}
-	if r.isSentAfterMove(r.getSheet(), sent.ID) || r.isCorrectedFromOtherDay(r.getSheet(), sent.ID) {
-		return r.sendAfterMove(sent)
-	}
-	if own := r.getSheet(); !r.isCorrection && (own.correctedID != r.Replaces || own.isDecidedSinceCorrecting(r.Replaces)) {
-		r.Replaces = "" // the rerun exists already, so this is a repetition
-	}
-	r.checkCorrection()
-	r.repeatOnConflict(r.applyKind)
-	hasNeighbors := r.updateIndex(r.id)
-	if hasNeighbors || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).idsBySite) > 0 {
-		r.loadNeighbors()
-	}
-	isRepeated = r.mergeWithCopy() || isRepeated
-	if r.err == nil {
-		r.err = r.restoreAnnouncement(r.ctx, r.getSheet())
-	}
-	r.checkMovedDelivery(sent.ID)
-	r.orderAfterNeighbors()
-	r.repeatOnConflict(r.applyAnswers)
-	sheet, err := r.finishCommand(r.getEffect())
-	sheet.Repeated = isRepeated
-	if err == nil && r.needsDeliveryKind() && (sheet.State == client.SheetCounted || sheet.State == client.SheetUndecided) {
-		sheet.Reason = strings.TrimPrefix(sheet.Reason+"; it was first sent as a stock count, and stays one until `ceres correct --add`", "; ")
-	}
-	if sheet.State == client.SheetPending {
-		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id, r.isNew)
-	}
-	return sheet, err
-}
-
-// getEffect is empty for a new sheet, which only has to be saved, and for a queued one, whose sender cannot be refused.
-func (r *sending) getEffect() effect {
-	if !r.isCorrection || r.isQueued {
-		return effect{}
-	}
-	return effect{isCounted: true, replacedIDs: []string{r.Replaces}, isDelivery: r.IsDelivery && r.getSheet().kind != supply.KindStock}
-}
-
-// mergeWithCopy makes the sheet an alias of one that has brought its content into the day by an assignment, and reports whether it did.
-// A sheet that the day had first, or that has a decision, stays. So does one whose request fails here, and the sum asks about both.
-func (r *sending) mergeWithCopy() bool {
-	own := r.getSheet()
-	if r.err != nil || r.Replaces != "" || own.isImported() || own.correctedID != "" || own.listDecisions() != nil {
-		return false
-	}
-	conflicts := r.listConflicts(own, math.MaxInt, false)
-	for _, other := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
-		isOriginal := other != own && isDay(own.day) && other.day == own.day && other.aliasedID == "" && (other.duplicatedID == "" || other.isWithdrawn)
-		if isOriginal && haveSameContent(own, other) && (r.isNew || slices.Contains(conflicts, other.getCurrent())) {
-			r.appendToSheet(r.id, record{Action: actionMove, Token: hashKey(actionMove, other.id), Others: []string{other.id}})
-			r.isNew = false
-			r.openSheet(other.id)
-			return true
+// prepare sets the arguments of tally. For a correction it loads the target, and with
+// isChecked it completes the event, or returns the ID of the sheet that it would only repeat.
+func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID string, loaded *snapshot, err error) {
+	read := template.Sheet{Content: r.content, Day: r.Event.Day, IsDelivery: r.Event.IsDelivery}
+	if r.Event.Sheet != "" {
+		if loaded, err = r.loadWhole(ctx, makeSheetScope(r.Event.Sheet)); err != nil {
+			return "", nil, err
+		}
+		r.Event.Sheet = loaded.FindFileID(r.Event.Sheet)
+		if target, isFound := loaded.GetSheet(r.Event.Sheet); isFound {
+			read.Day, read.IsDelivery = target.Day, read.IsDelivery || target.IsDelivery
 		}
 	}
-	return false
-}
-
-func haveSameContent(left, right *version) bool {
-	_, leftFingerprint := cutFingerprint(left.id)
-	_, rightFingerprint := cutFingerprint(right.id)
-	return left.contentKey == right.contentKey || leftFingerprint != "" && leftFingerprint == rightFingerprint
-}
-
-// claimContent sets r.id to the sheet that has the content on its day, and loads that unless it is new.
-func (r *sending) claimContent(sent record) {
-	day, log := GetDay(sent.ID), formatSheetLog(sent.ID)
-	legacyID := r.getUnindexedSheets(day).idsByLog[log]
-	if legacyID != "" || r.err != nil {
-		r.openSheet(legacyID)
-		return
+	if !resolver.IsDay(read.Day) || r.Event.Reason != "" {
+		read.Day = ""
 	}
-	entries, _ := r.days.getEntries()
-	days := listDays(entries)
-	sent.RecoveryEpoch = r.device.GetView().Policy.AbandonedBefore
-	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
-	status := r.device.GetStatus()
-	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate
-	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
-	sent.VariantDigests, sent.CountsAgain = computeVariantDigests(r.Content), r.CountsAgain
-	if r.rerunOf != nil {
-		sent.RerunOfID = r.rerunOf.id
-	}
-	var claimed *record
-	id := sent.ID
-	steps := []func() error{r.loadSiteDecisions, func() (err error) {
-		if day != "" || sent.Day != "" {
-			sent.FirstID, err = r.indexContent(id)
-			sent.FirstID = cmp.Or(r.movedID, sent.FirstID)
-		} else {
-			sent.Fingerprint = r.fingerprint
+	r.arguments, err = r.Templates.Prepare(ctx, read)
+	if err == nil && isChecked && loaded != nil {
+		if earlier := loaded.GetRecords().GetEvent(r.ID); earlier != nil { // a retry
+			return "", loaded, nil
 		}
-		if err == nil {
-			claimed, err = r.writeRecord(r.ctx, log+"0", sent)
-		}
-		return err
-	}}
-	if day != "" && !slices.Contains(days, day) {
-		steps = append(steps, func() error { return r.announceDay(r.ctx, id, day) })
+		repeatedID, err = loaded.PrepareCorrection(&r.Event, computeDigest(r.content), r.arguments, r.isDelayed)
 	}
-	r.err = runSteps(steps...)
-	if r.err != nil {
-		return
-	}
-	r.id, r.isNew = cmp.Or(claimed.ID, sent.ID), claimed.Token == sent.Token
-	r.isLoaded[r.id] = r.isNew
-	r.records.addEntries(log, claimed)
-	r.loadSheets(r.id)
-	if claimed.ID == "" { // a foreign job has the first index
-		r.appendToSheet(r.id, sent)
-	}
-	r.linkTargets(claimed.Others)
-	if r.err == nil && cmp.Or(claimed.FirstID, sent.FirstID) != "" {
-		r.noteRepetition(r.id, cmp.Or(claimed.FirstID, sent.FirstID))
-	}
-	if r.err == nil && r.getSheet().aliasedID != "" {
-		r.id = r.findSheet(r.id)
-	}
+	return repeatedID, loaded, err
 }
 
-// runTally waits for the outcome if an answer of the sender depends on it, or a rerun with other bytes does.
-func (r *sending) runTally() {
-	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
-		return
+// send writes the one job of the sheet. It returns no snapshot if the hints have shown that the sheet has no question, or if it is pending.
+func (r *sending) send(ctx context.Context) (state client.Sheet, loaded *snapshot, err error) {
+	var isNewContent, hasSiteList, mayHaveOldSheets bool
+	var hints sync.WaitGroup
+	defer hints.Wait()
+	hints.Go(func() { isNewContent = r.claimHint(ctx, contentHintPrefix+r.Event.Fingerprint, r.ID) })
+	hints.Go(func() { hasSiteList, _ = r.hasHint(ctx, siteListHint) })
+	hints.Go(func() { mayHaveOldSheets = r.mayHaveOldSheets(ctx, r.Event.Day) })
+	saved, isNew, err := r.submitJob(ctx)
+	if err != nil {
+		return state, nil, err
 	}
-	submission := node.Submission{ID: r.id, Wait: r.Wait, FileName: r.Name, Time: r.startTime, Parameters: model.ParameterValues{Arguments: r.arguments}}
-	saved, _, err := r.submitJob(r.ctx, submission, r.tally, r.Content)
-	if err == nil && (r.Replaces != "" || r.IsSeparate || saved.Spec.Input != model.MakeBlobRef(r.Content)) {
-		saved, err = r.requireOutcome(r.ctx, r.id, saved)
+	r.noteSending()
+	var lateErr error
+	hints.Go(func() { lateErr = r.noteLateSheet(ctx, GetDay(r.ID)) })
+	state, references := r.describeAlone(ctx, saved)
+	if saved.Outcome == nil {
+		go r.claimWhenCommitted(context.WithoutCancel(ctx))
 	}
-	if err == nil {
-		err = r.addJob(r.ctx, r.records, r.id, saved)
+	isAlone := r.Event.Sheet == "" && r.claimSites(ctx, r.Event.Day, &state, references)
+	hints.Wait()
+	isAlone = isAlone && isNew && isNewContent && !mayHaveOldSheets && r.Event.Reason == "" && (!hasSiteList || r.areListed(ctx, state.Sites))
+	if isAlone || saved.Outcome == nil || lateErr != nil {
+		state.IsProvisional, state.Repeated = state.State == client.SheetCounted, !isNew
+		return state, nil, lateErr
 	}
-	r.err = err
-	r.resolveRecords()
+	loaded, err = r.load(ctx, makeSheetScope(r.ID))
+	if err != nil {
+		return state, nil, err
+	}
+	if _, isFound := loaded.GetSheet(r.ID); !isFound {
+		return state, nil, cmp.Or(event.ConvertFailures(loaded.failures), error(&UnavailableError{}))
+	}
+	loaded, err = r.addAnswers(ctx, loaded, isNew, isNewContent)
+	state, _ = loaded.GetSheet(r.ID)
+	state.Repeated, state.IsProvisional = !isNew || loaded.IsCopy(r.ID), state.State == client.SheetCounted && len(loaded.failures) > 0
+	if r.Event.IsDelivery && state.Repeated && !state.IsDelivery && state.State == client.SheetCounted && state.Reason == "" {
+		state.Reason = "it was first sent as a stock count, and stays one until `ceres correct --add`"
+	}
+	if state.Repeated && state.IsDelivery && state.State == client.SheetCounted && state.Reason == "" && r.Event.Sheet == "" && isNew {
+		state.Reason = "if this is another delivery with the same rows, send it under another file name"
+	}
+	if r.Event.Sheet != "" && resolver.IsDay(state.Day) {
+		r.claimSites(ctx, state.Day, &state, references)
+	}
+	return state, loaded, err
 }
 
-// chooseRerunFingerprint returns the fingerprint under which the content of v runs again, or "". The outcome may
-// differ with another release of tally or with other bytes, because the fingerprint ignores empty lines, and tally does not.
-func (r *sending) chooseRerunFingerprint(v *version) string {
-	tally, _ := r.tally.getReference() // sendSheet has checked the error
-	hasOtherInput := v.spec.InputSHA256 != r.computeInputDigest()
-	arguments := strings.Join(r.arguments, "\x00")
-	hasOtherAnswers := template.HasAnswers(r.arguments) && !strings.Contains(strings.ReplaceAll(strings.Join(v.spec.Arguments, "\x00"), "\x00a--", "\x00--"), arguments)
-	if !hasOtherInput && !hasOtherAnswers && v.spec.Program == tally.Digest.String() {
-		return ""
+// submitJob reports whether this call has saved the job. It waits for the outcome if the request's effect depends on that.
+func (r *sending) submitJob(ctx context.Context) (_ *model.Answer, isNew bool, _ error) {
+	r.Event.RecoveryEpoch = uint64(r.device.GetView().Policy.AbandonedBefore)
+	submission := node.Submission{ID: r.ID, Wait: r.wait, FileName: r.Event.Name, Time: r.Event.Time}
+	submission.Parameters = model.ParameterValues{Arguments: r.arguments, Environment: map[string]string{eventVariable: string(encodeJSON(r.Event))}}
+	if err := submission.Parameters.Validate(); err != nil {
+		return nil, false, newError(client.CodeInvalidRequest, "the sheet's name and the ID that it corrects are too long: %v", err)
 	}
-	byProgram, byInput := hashKey(r.fingerprint, v.spec.Program), hashKey(r.fingerprint, v.spec.InputSHA256)
-	if hasOtherAnswers {
-		byProgram = hashKey(r.fingerprint, arguments)
-	}
-	isRejected, isCurrent := v.state == client.SheetRejected, !v.isWithdrawn && v.head == nil
-	for _, fingerprint := range []string{byProgram, byInput} {
-		rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
-		if (isRejected || v.head != nil) && slices.Contains(v.successorIDs, rerunID) {
-			return fingerprint
-		}
-	}
-	isNeeded := isCurrent && r.Replaces == v.id || isRejected && (isCurrent || hasOtherInput || r.isCorrection && !r.isLate())
+	saved, spec, err := r.events.SubmitJob(ctx, submission, r.tally, r.content)
 	switch {
-	case !isNeeded:
-		return ""
-	case hasOtherInput:
-		return byInput
+	case err != nil:
+		return nil, false, err
+	case saved.Spec.Input != spec.Input:
+		return nil, false, newError(client.CodeInvalidRequest, "job ID %q belongs to another file; expected a new token for each file", r.ID)
+	case saved.Outcome != nil || r.Event.Sheet == "" && !r.Event.IsSeparate && !r.CountsAgain:
+		return saved, saved.Spec == spec, nil
 	}
-	return byProgram
+	committed, err := r.events.ReadJob(ctx, r.ID, outcomeTimeout)
+	if err == nil && (committed == nil || committed.Outcome == nil) {
+		err = newError(client.CodeTimeout, "job %q has not run within %v, so the sheet's state is not known yet; repeating the request is safe", r.ID, outcomeTimeout)
+	}
+	return committed, saved.Spec == spec, err
 }
 
-// rerunSheet sends the content under fingerprint instead of that in id. A correction
-// keeps its target. Any other file replaces the sheet that has its content, unless that is withdrawn.
-func (r *sending) rerunSheet(id, fingerprint string) (client.Sheet, error) {
-	r.rerunOf, r.fingerprint = r.getSheet(), fingerprint
-	if r.Replaces == "" && r.rerunOf.isWithdrawn {
-		stem, _ := cutFingerprint(id)
-		return r.saveSheet(record{ID: stem + "@" + fingerprint[:idFingerprintSize]})
+// describeAlone returns the state that the sheet has without any other.
+func (r *sending) describeAlone(ctx context.Context, saved *model.Answer) (_ client.Sheet, references []string) {
+	records := NewRecords(false)
+	records.AddJob(new(r.events.LoadOutput(ctx, r.ID, saved)))
+	state, _ := records.Resolve("").GetSheet(r.ID)
+	if saved.Outcome != nil {
+		references = supply.ParseReport(string(saved.Outcome.Stderr)).References
 	}
-	r.Replaces = cmp.Or(r.Replaces, r.id)
-	return r.sendCorrection()
+	return state, references
 }
 
-// orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.
-func (r *sending) orderAfterNeighbors() {
-	if r.err != nil || !r.isNew {
-		return
+func (r *sending) claimWhenCommitted(ctx context.Context) {
+	if saved, _ := r.events.ReadJob(ctx, r.ID, hintingTimeout); saved != nil && saved.Outcome != nil {
+		state, references := r.describeAlone(ctx, saved)
+		r.claimSites(ctx, r.Event.Day, &state, references)
 	}
-	order := r.getSheet().order
-	for _, other := range r.listConflicts(r.getSheet(), math.MaxInt, true) {
-		if other.order < math.MaxInt64 {
-			order = max(order, other.order+1)
+}
+
+// addAnswers stores what the request says about the sheets that it has found, each as an event of its own. Without one, the sum asks.
+func (r *sending) addAnswers(ctx context.Context, loaded *snapshot, isNew, isNewContent bool) (*snapshot, error) {
+	var err error
+	if follow := loaded.MakeFollowEvent(r.ID, !isNewContent); isNew && follow != nil {
+		loaded, err = r.applyEvents(ctx, loaded, follow)
+	}
+	if err != nil {
+		return loaded, err
+	}
+	answers := resolver.AdvanceAnswers{IsSeparate: r.Event.IsSeparate, CountsAgain: r.CountsAgain, IsDelayed: r.isDelayed}
+	return r.applyEvents(ctx, loaded, loaded.MakeAdvanceEvents(r.ID, answers)...)
+}
+
+// applyEvents stores events, and returns loaded with them.
+func (s *Service) applyEvents(ctx context.Context, loaded *snapshot, events ...*resolver.Event) (*snapshot, error) {
+	for _, added := range events {
+		if _, err := s.appendEvent(ctx, added); err != nil {
+			return loaded, err
 		}
 	}
-	if order > r.getSheet().order {
-		r.appendToSheet(r.id, record{Action: actionReorder, Time: time.UnixMicro(order).UTC()})
-	}
+	return loaded.addEvents(events...), nil
 }
 
-// indexWhenCommitted may fail, because a sum or a read of the sheet repairs the index.
-func (s *Service) indexWhenCommitted(ctx context.Context, id string, isNew bool) {
-	r := s.newRequest(ctx)
-	r.isNew = isNew
-	r.err = r.loadJob(id, indexingTimeout)
-	r.updateIndex(r.findSheet(id))
+// addEvents returns the snapshot as it would be with events.
+func (c *snapshot) addEvents(events ...*resolver.Event) *snapshot {
+	if len(events) == 0 {
+		return c
+	}
+	records := c.GetRecords().Clone()
+	for _, added := range events {
+		id, _ := deriveEventID(added)
+		records.AddEvent(id, *added)
+	}
+	return &snapshot{records.Resolve(""), c.failures, c.days}
 }

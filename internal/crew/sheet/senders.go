@@ -2,122 +2,312 @@ package sheet
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"maps"
+	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/crew/sheet/legacy"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
-// Conditions are what a day's sum depends on besides the records.
-type Conditions struct {
-	ClockDay string
-	// Outboxes must precede the reading of the records, so that a sheet that leaves an outbox is in one of the two.
-	Outboxes model.OutboxSurvey
-	// Members provide the names of devices.
-	Members []*model.Member
-	// RecoveryEpoch is model.Policy.AbandonedBefore.
-	RecoveryEpoch model.Epoch
+// A device may queue a sheet only while sums wait for it. They wait for each device that has registered, which it does with
+// its first sheet, and for every device of a small mesh. It ends their wait for a day by declaring that day finished.
+
+const (
+	// maxSmallMeshSize is the number of members up to which sums wait for all of them.
+	maxSmallMeshSize = 64
+	// maxOpenMeshSize is that up to which each may queue sheets unregistered. It is lower, because the view of a cut-off device is old.
+	maxOpenMeshSize = maxSmallMeshSize / 2
+	// senderTimeout bounds one attempt to update the device's events.
+	senderTimeout = 20 * time.Second
+)
+
+// storedSender is the content of Config.StatePath, so its JSON names never change.
+type storedSender struct {
+	// Device and Number name the registration, if Number is positive.
+	Device string `json:"device,omitempty"`
+	Number int    `json:"number,omitempty"`
+	// IsAwaited means that a sum may wait for the device, so that it must register and declare its days.
+	IsAwaited bool `json:"awaited,omitempty"`
+	// IsLeaving means that it may have retired, or left the view.
+	IsLeaving   bool   `json:"leaving,omitempty"`
+	FinishedDay string `json:"finished_day,omitempty"`
+	// AgreedDay is the latest date of its clock with which the members agreed, and ClockDoubt is set if they have disagreed since.
+	AgreedDay  string `json:"agreed_day,omitempty"`
+	ClockDoubt string `json:"clock_doubt,omitempty"`
 }
 
-func (s *Service) readConditions(ctx context.Context) (Conditions, error) {
-	outboxes, err := s.device.SurveyOutboxes(ctx)
-	view := s.device.GetView()
-	return Conditions{ClockDay: s.getTime().Add(maxClockSkew).Format(time.DateOnly), Outboxes: outboxes, Members: view.Members, RecoveryEpoch: view.Policy.AbandonedBefore}, err
+type senderState struct {
+	mutex          sync.Mutex
+	path           string
+	value, written storedSender
+
+	// isMeshInUse means that some device is known to send or sum sheets.
+	isMeshInUse atomic.Bool
+	// eventMutex serializes registering and retiring, and guards the fields below.
+	eventMutex sync.Mutex
+	// isChecked means that the registration has been read since the device was last cut off, and since the date changed.
+	isChecked, hasReadUsage bool
+	isLeaveInProgress       bool
+	enrolled                map[string]bool
+	// doubtedDay and doubtTime describe the latest check of the clock, so that a wrong one causes few queries.
+	doubtedDay string
+	doubtTime  time.Time
 }
 
-// refusedForkAcceptance is among the senders of an acceptance that was made during a refused fork. An earlier one covers no such fork.
-const refusedForkAcceptance = "fork_refused"
+// load takes a file that cannot be read for that of a device that has retired, which is safe.
+func (s *senderState) load(path string) {
+	content, err := os.ReadFile(path)
+	if s.path = path; !os.IsNotExist(err) && (err != nil || json.Unmarshal(content, &s.value) != nil) {
+		s.value = storedSender{IsAwaited: true, IsLeaving: true}
+	}
+	s.written = s.value
+}
 
-// formatAcceptance identifies the sender's sheets in sum, so that a device that returns, sends another and is lost again is reported again.
-func formatAcceptance(sum *client.Sum, sender client.Sender) string {
-	var ids []string
-	for _, sheet := range sum.Sheets {
-		if sheet.Device == sender.Device {
-			ids = append(ids, sheet.ID)
+func (s *senderState) get() storedSender {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.value
+}
+
+// update keeps the change in memory even if it cannot be written.
+func (s *senderState) update(change func(*storedSender)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(&s.value)
+	if s.value == s.written || s.path == "" {
+		return nil
+	}
+	err := atomicfile.Write(s.path, encodeJSON(s.value))
+	if err == nil {
+		s.written = s.value
+	}
+	return err
+}
+
+func (s *Service) isRegistered() bool {
+	state := s.sender.get()
+	return state.Number > 0 && state.Device == s.getShortDeviceID() && !state.IsLeaving
+}
+
+// CheckMayQueue returns an error if the sums of other devices could be complete without a sheet that is queued now.
+// A device that has a majority registers first.
+func (s *Service) CheckMayQueue(ctx context.Context) error {
+	const advice = "; keep the file, and send it through another device, or once this one has a majority again"
+	switch view := s.device.GetView(); {
+	case s.sender.get().IsLeaving:
+		return newError(client.CodeNotMember, "`ceres leave` has run here, so no sum would wait for a queued sheet"+advice)
+	case s.isRegistered() || view.Epoch > 0 && len(view.Members) <= maxOpenMeshSize:
+		return nil
+	case s.device.GetStatus().HasMajority:
+		return s.Register(ctx)
+	}
+	return newError(client.CodeNotMember, "this device has sent no sheet and has not run `ceres sites register`, so no sum would wait for a queued sheet"+advice)
+}
+
+func formatSenderID(device string, number int, action resolver.Action) string {
+	return fmt.Sprint(senderPrefix, device, "/", number, "/", action)
+}
+
+func (s *Service) retireSender(ctx context.Context, device string, number int) error {
+	_, err := s.events.Append(ctx, formatSenderID(device, number, resolver.ActionRetire), encodeJSON(resolver.Event{Action: resolver.ActionRetire, Device: device, Number: number}))
+	return err
+}
+
+// register writes the first registration that is not retired. It needs eventMutex.
+func (s *Service) register(ctx context.Context) error {
+	status, state := s.device.GetStatus(), s.sender.get()
+	registration := resolver.Event{Action: resolver.ActionRegister, Device: FormatDevice(status.Device), DeviceName: status.DeviceName, Number: 1}
+	if state.Device == registration.Device {
+		registration.Number = max(1, state.Number)
+	}
+	for ; ; registration.Number++ {
+		retirement, err := s.events.ReadJob(ctx, formatSenderID(registration.Device, registration.Number, resolver.ActionRetire), 0)
+		if err != nil {
+			return err
+		}
+		if retirement == nil {
+			break
 		}
 	}
-	return sender.Device + "/" + hashKey(ids...)
-}
-
-// formatLegacyAcceptance is the form of 0.2.0. It is written for that release, and read only from its entries.
-func formatLegacyAcceptance(sender client.Sender) string {
-	return fmt.Sprint(sender.Device, "/", sender.SheetCount)
-}
-
-// acceptsSender reports whether an acceptance covers sender with its sheets in sum.
-func (l *siteList) acceptsSender(sum *client.Sum, sender client.Sender) bool {
-	return slices.Contains(l.acceptedSenders, formatAcceptance(sum, sender)) || slices.Contains(l.legacyAcceptedSenders, formatLegacyAcceptance(sender))
-}
-
-// listSenders returns the devices that have sent sheets of sum, by [FormatDevice].
-func listSenders(sum *client.Sum) map[string]client.Sender {
-	senders := map[string]client.Sender{}
-	for _, sheet := range sum.Sheets {
-		if known := senders[sheet.Device]; sheet.Device != "" {
-			senders[sheet.Device] = client.Sender{Device: sheet.Device, DeviceName: sheet.DeviceName, SheetCount: known.SheetCount + 1, Sites: append(known.Sites, sheet.Sites...)}
+	// It is written again after each reconnection, because a recovery may have lost it.
+	ids := map[string][]byte{formatSenderID(registration.Device, registration.Number, resolver.ActionRegister): encodeJSON(registration), usageHint: nil}
+	for id, value := range ids {
+		if _, err := s.events.Append(ctx, id, value); err != nil {
+			return err
 		}
 	}
-	return senders
+	s.sender.isChecked = true
+	return s.sender.update(func(state *storedSender) {
+		if state.Device != registration.Device {
+			state.FinishedDay = ""
+		}
+		state.Device, state.Number, state.IsAwaited, state.IsLeaving = registration.Device, registration.Number, true, false
+	})
 }
 
-// addUnreachableDevices reports the devices whose outboxes may hold a sheet of the sum's day. An acceptance covers the senders
-// that were unreachable at the time, and all devices that have sent nothing. It covers no device that reports unsent sheets.
-func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Conditions) {
-	list, senders := r.getSiteList(sum.Day), listSenders(sum)
-	unreachableCount, isSettled := conditions.Outboxes.UnnamedCount, map[string]bool{}
-	for device, state := range conditions.Outboxes.States {
-		// Two devices may share a short ID.
-		shortID := FormatDevice(device)
-		wasSettled, isKnown := isSettled[shortID]
-		isSettled[shortID] = state == model.OutboxHasNoSheets && (wasSettled || !isKnown)
-		if state != model.OutboxHasNoSheets {
-			unreachableCount++
+// Register lets the device queue sheets, and makes sums wait for it.
+func (s *Service) Register(ctx context.Context) error {
+	s.sender.eventMutex.Lock()
+	defer s.sender.eventMutex.Unlock()
+	defer s.Wake()
+	if s.sender.isLeaveInProgress || s.device.GetStatus().HasLeft {
+		return newError(client.CodeNotMember, "this device is leaving the mesh")
+	}
+	return s.register(ctx)
+}
+
+// noteSending lets Run register the device. It is off the path of a sheet, which is an event of its sender's day by itself.
+func (s *Service) noteSending() {
+	s.sender.isMeshInUse.Store(true)
+	_ = s.sender.update(func(state *storedSender) { state.IsAwaited = true }) // the node remembers it until it stops
+	s.Wake()
+}
+
+// enrollMembers records the devices of a small mesh, so that sums still wait for one that a resize removes from the view. It needs eventMutex.
+func (s *Service) enrollMembers(ctx context.Context, view node.View, day string) error {
+	conditions := MakeConditions(view.Members, view.Missing, view.Policy, nil)
+	var devices []string
+	for device, state := range conditions.Devices {
+		if conditions.AwaitsAllDevices && !state.IsRevoked && !s.sender.enrolled[device] {
+			devices = append(devices, device)
 		}
-		if sender := senders[shortID]; state == model.OutboxHasSheets {
-			sender.Device, sender.HasUnsentSheets = shortID, true
-			if index := slices.IndexFunc(conditions.Members, func(member *model.Member) bool { return member.Device == device }); index >= 0 {
-				sender.DeviceName = conditions.Members[index].Name
+	}
+	if devices == nil {
+		return nil
+	}
+	slices.Sort(devices)
+	if _, err := s.appendEvent(ctx, &resolver.Event{Action: resolver.ActionEnroll, Day: day, Others: devices}); err != nil {
+		return err
+	}
+	if s.sender.enrolled == nil {
+		s.sender.enrolled = map[string]bool{}
+	}
+	for _, device := range devices {
+		s.sender.enrolled[device] = true
+	}
+	return nil
+}
+
+// EnrollMembers takes the view before a resize. It does nothing in a mesh without sheets.
+func (s *Service) EnrollMembers(ctx context.Context, view node.View) error {
+	ctx, cancel := context.WithTimeout(ctx, senderTimeout)
+	defer cancel()
+	s.sender.eventMutex.Lock()
+	defer s.sender.eventMutex.Unlock()
+	if !s.sender.get().IsAwaited {
+		return nil
+	}
+	for {
+		err := s.enrollMembers(ctx, view, s.sender.get().AgreedDay)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(drainInterval) // the resize may only just have restored the majority
+	}
+}
+
+// updateSender registers the device, and declares yesterday finished. It reports whether nothing is left to do.
+func (s *Service) updateSender(ctx context.Context) (isDone bool) {
+	ctx, cancel := context.WithTimeout(ctx, senderTimeout)
+	defer cancel()
+	sender := &s.sender
+	sender.eventMutex.Lock()
+	defer sender.eventMutex.Unlock()
+	status := s.device.GetStatus()
+	if !status.HasMajority || !status.IsMember || status.HasLeft || sender.isLeaveInProgress {
+		sender.isChecked, sender.hasReadUsage = false, false
+		return status.HasLeft
+	}
+	if !sender.get().IsAwaited {
+		if isAwaited, err := s.findWhetherAwaited(ctx); !isAwaited {
+			return err == nil
+		}
+	}
+	yesterday := resolver.AddDays(formatDate(s.getTime()), -1)
+	if sender.isChecked && s.isRegistered() && sender.get().FinishedDay >= yesterday {
+		return true
+	}
+	if sender.isChecked && sender.get().ClockDoubt != "" && sender.doubtedDay == yesterday && time.Since(sender.doubtTime) < clockCheckLifetime {
+		return true
+	}
+	today, err := s.GetToday(ctx)
+	sender.doubtedDay, sender.doubtTime = yesterday, time.Now()
+	if err == nil && (!sender.isChecked || !s.isRegistered() || today.Doubt == "" && !s.config.HasUnsentSheets()) {
+		err = s.register(ctx)
+	}
+	if err == nil && today.Doubt == "" && sender.get().FinishedDay < yesterday && s.isFirstMember() {
+		err = s.enrollMembers(ctx, s.device.GetView(), today.Day)
+	}
+	if err != nil || today.Doubt != "" || s.config.HasUnsentSheets() {
+		return err == nil // the outbox wakes the service, and a wrong clock is checked again later
+	}
+	declaration := resolver.Event{Action: resolver.ActionFinish, Device: s.getShortDeviceID(), Day: resolver.AddDays(today.Day, -1)}
+	if _, err := s.events.Append(ctx, finishPrefix+declaration.Day+"/"+declaration.Device, encodeJSON(declaration)); err != nil {
+		return false
+	}
+	_ = sender.update(func(state *storedSender) { state.FinishedDay = declaration.Day }) // a restart only repeats the declaration
+	return true
+}
+
+// isFirstMember chooses one device to enroll the members, of which those that are running register themselves.
+func (s *Service) isFirstMember() bool {
+	for _, member := range s.device.GetView().Members {
+		if !member.IsAbsent() {
+			return member.Device == s.device.GetStatus().Device
+		}
+	}
+	return false
+}
+
+// findWhetherAwaited makes a device of a small mesh a sender once any device uses sheets. It needs eventMutex.
+func (s *Service) findWhetherAwaited(ctx context.Context) (bool, error) {
+	sender := &s.sender
+	isSmall := len(s.device.GetView().Members) <= maxSmallMeshSize
+	if !sender.isMeshInUse.Load() && (isSmall && !sender.hasReadUsage || sender.get().IsLeaving) {
+		for _, id := range []string{usageHint, legacy.DayLog + "0"} {
+			exists, err := s.hasHint(ctx, id)
+			if err != nil {
+				return false, err
 			}
-			senders[shortID] = sender
+			sender.isMeshInUse.CompareAndSwap(false, exists)
 		}
+		sender.hasReadUsage = true
 	}
-	for _, shortID := range slices.Sorted(maps.Keys(senders)) {
-		if sender := senders[shortID]; sender.HasUnsentSheets || !isSettled[shortID] && !list.acceptsSender(sum, sender) {
-			sender.Sites = slices.Compact(slices.Sorted(slices.Values(sender.Sites)))
-			sum.UnreachableSenders = append(sum.UnreachableSenders, sender)
-		}
-	}
-	sum.UnreachableDevices = len(sum.UnreachableSenders)
-	if !list.acceptsAbsence {
-		sum.UnreachableDevices = max(sum.UnreachableDevices, unreachableCount)
-	}
-	// A lost decision looks like none. Only an acceptance after the severe step covers the devices that it has abandoned.
-	sum.MayLackDecisions = conditions.RecoveryEpoch != 0 && !slices.Contains(list.acceptedRecoveries, conditions.RecoveryEpoch) &&
-		slices.ContainsFunc(sum.Sheets, func(sheet client.Sheet) bool {
-			v := r.versions[sheet.ID]
-			return v != nil && v.sent.RecoveryEpoch != conditions.RecoveryEpoch
-		})
-	sum.HasRefusedFork = conditions.Outboxes.HasRefusedFork && !slices.Contains(list.acceptedSenders, refusedForkAcceptance)
-	if sum.MayLackDecisions || sum.HasRefusedFork {
-		sum.UnreachableDevices = max(sum.UnreachableDevices, 1)
-	}
+	isAwaited := isSmall && sender.isMeshInUse.Load()
+	// Without a registration, the reads have shown that the device is a member again.
+	_ = sender.update(func(state *storedSender) {
+		state.IsAwaited, state.IsLeaving = state.IsAwaited || isAwaited, state.IsLeaving && isAwaited
+	})
+	return isAwaited, nil
 }
 
-func (s *Service) listAcceptances(ctx context.Context, day string) (acceptances []string, err error) {
-	sum, _, err := s.Sum(ctx, day, "")
-	if err != nil {
-		return nil, err
+// BeginLeave durably stops the device from queueing sheets, and then ends the sums' wait for it. Its outbox must have none.
+// If the device stays a member, or becomes one again, it registers anew after end is called.
+func (s *Service) BeginLeave(ctx context.Context) (end func(), err error) {
+	sender := &s.sender
+	sender.eventMutex.Lock()
+	defer sender.eventMutex.Unlock()
+	if err := sender.update(func(state *storedSender) { state.IsLeaving = true }); err != nil && sender.get().IsAwaited {
+		return nil, fmt.Errorf("record that this device queues no more sheets: %w", err)
 	}
-	for _, sender := range sum.UnreachableSenders {
-		if !sender.HasUnsentSheets {
-			acceptances = append(acceptances, formatAcceptance(sum, sender), formatLegacyAcceptance(sender))
-		}
+	sender.isLeaveInProgress = true
+	if state := sender.get(); state.IsAwaited {
+		ctx, cancel := context.WithTimeout(ctx, senderTimeout)
+		defer cancel()
+		_ = s.retireSender(ctx, s.getShortDeviceID(), max(1, state.Number)) // without it, sums wait for the device, and name it
 	}
-	if sum.HasRefusedFork {
-		acceptances = append(acceptances, refusedForkAcceptance)
-	}
-	return acceptances, nil
+	return func() {
+		sender.eventMutex.Lock()
+		defer sender.eventMutex.Unlock()
+		sender.isLeaveInProgress = false
+		s.Wake()
+	}, nil
 }

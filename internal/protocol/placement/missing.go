@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -48,19 +47,4 @@ func (v *View) FindLastEntry(device model.DeviceID) model.MissingDevice {
 		}
 	}
 	return model.MissingDevice{}
-}
-
-// MakeOutboxSurvey returns the state of each member and missing device, which is unknown unless evidence has it.
-func (v *View) MakeOutboxSurvey(evidence map[model.DeviceID]model.OutboxState) model.OutboxSurvey {
-	states := map[model.DeviceID]model.OutboxState{}
-	for _, member := range v.Members {
-		states[member.Device] = model.OutboxUnknown
-	}
-	for _, missing := range v.Missing.Devices {
-		states[missing.Device] = model.OutboxUnknown
-	}
-	// The field size also covers the devices that an earlier release has removed.
-	unnamedCount := max(v.Missing.CountDevices()-len(v.Missing.Devices), v.FieldSize-len(states))
-	maps.Copy(states, evidence)
-	return model.OutboxSurvey{States: states, UnnamedCount: unnamedCount}
 }

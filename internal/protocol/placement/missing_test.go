@@ -15,9 +15,6 @@ func TestMissingDevices(t *testing.T) {
 	view, clone := full.ApplyChange(removal), makeMember(99, 1)
 	clone.Address = lost.Address
 	left := full.ApplyChange(&model.ViewChange{Removed: removal.Removed, FieldSizeLimit: memberCount - 1})
-	if state := BuildView(left.MakeSnapshot(), 1).MakeOutboxSurvey(nil).States[lost.Device]; state != model.OutboxUnknown {
-		t.Errorf("a device that has left has the state %d; expected unknown, because it may restart and queue a correction", state)
-	}
 	fork := &model.Policy{Forks: []model.ForkRecord{{Epoch: full.Epoch + 1}}}
 	admit := func(member *model.Member) *View {
 		return view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{member}, FieldSizeLimit: memberCount})
@@ -96,7 +93,7 @@ func TestDroppedMissingDevicesStillCount(t *testing.T) {
 		t.Errorf("Missing has %d devices; expected %d", len(view.Missing.Devices), model.MaxMissingDevices)
 	}
 	view = view.ApplyChange(&model.ViewChange{Admitted: append([]*model.Member{makeMember(memberCount, 1)}, removed[1:]...), FieldSizeLimit: memberCount})
-	if survey := BuildView(view.MakeSnapshot(), 1).MakeOutboxSurvey(map[model.DeviceID]model.OutboxState{}); survey.UnnamedCount != 1 {
-		t.Errorf("UnnamedCount is %d; expected 1", survey.UnnamedCount)
+	if missing := BuildView(view.MakeSnapshot(), 1).Missing; missing.CountDevices() != 1 {
+		t.Errorf("CountDevices is %d; expected 1", missing.CountDevices())
 	}
 }

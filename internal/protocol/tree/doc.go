@@ -1,5 +1,5 @@
 // Package tree runs rounds: one call delivered to every member of the view, with the replies
-// gathered as sets (B2). Barriers, heartbeats, surveys of outboxes and both phases of a view change are rounds.
+// gathered as sets (B2). Barriers, heartbeats, the application's queries and both phases of a view change are rounds.
 //
 // # Normal path
 //

@@ -11,7 +11,7 @@ type HeartbeatState struct {
 	MergeStage   uint8 // a machine.MergeStage
 	UnmergedJobs model.UnmergedJobs
 	// Each of these names one member with the condition of machine.Env's field of the same name, or is zero.
-	QueueingDevice, DisputingDevice, LowDiskDevice model.DeviceID
+	DisputingDevice, LowDiskDevice model.DeviceID
 }
 
 // Merge adds the report of another member. It keeps the highest stage, all jobs, and the greatest of each ID.
@@ -20,7 +20,6 @@ func (s *HeartbeatState) Merge(other *HeartbeatState) {
 	if len(other.UnmergedJobs.Shards) > 0 {
 		s.UnmergedJobs = s.UnmergedJobs.Union(other.UnmergedJobs)
 	}
-	keepGreaterDevice(&s.QueueingDevice, other.QueueingDevice)
 	keepGreaterDevice(&s.DisputingDevice, other.DisputingDevice)
 	keepGreaterDevice(&s.LowDiskDevice, other.LowDiskDevice)
 }
@@ -31,22 +30,19 @@ func keepGreaterDevice(device *model.DeviceID, other model.DeviceID) {
 	}
 }
 
-// OutboxFindings answers a call with IsOutboxSurvey.
-type OutboxFindings struct {
-	// MemberIndexes, ascending, are of the members that have unsent sheets.
-	MemberIndexes []uint32
-	// MissingCount is the highest count of a member's placement.View.Missing.
-	MissingCount   uint32
-	HasRefusedFork bool // see machine.Env.HasRefusedFork
+// QueryFindings answers a call with a Query.
+type QueryFindings struct {
+	ObjectorIndexes []uint32 // of members, ascending
+	HasRefusedFork  bool     // see machine.Env.HasRefusedFork
 }
 
 // Merge adds the findings of another member.
-func (f *OutboxFindings) Merge(other *OutboxFindings) {
-	f.MissingCount, f.HasRefusedFork = max(f.MissingCount, other.MissingCount), f.HasRefusedFork || other.HasRefusedFork
-	if len(other.MemberIndexes) > 0 {
-		indexes := slices.Concat(f.MemberIndexes, other.MemberIndexes)
+func (f *QueryFindings) Merge(other *QueryFindings) {
+	f.HasRefusedFork = f.HasRefusedFork || other.HasRefusedFork
+	if len(other.ObjectorIndexes) > 0 {
+		indexes := slices.Concat(f.ObjectorIndexes, other.ObjectorIndexes)
 		slices.Sort(indexes)
-		f.MemberIndexes = slices.Compact(indexes)
+		f.ObjectorIndexes = slices.Compact(indexes)
 	}
 }
 
@@ -54,14 +50,13 @@ func (f *OutboxFindings) Merge(other *OutboxFindings) {
 
 func codeCallFields(c *coder, call *Call) {
 	codeHeartbeatFields(c, &call.State)
-	codeFlagField(c, 16, &call.IsOutboxSurvey)
+	codeStringField(c, 16, &call.Query)
 }
 
 func codeFindingsFields(c *coder, findings *Findings) {
 	codeHeartbeatFields(c, &findings.State)
-	codeListField(c, 16, &findings.Outboxes.MemberIndexes, codeUint)
-	codeField(c, 17, &findings.Outboxes.MissingCount, codeUint)
-	codeFlagField(c, 18, &findings.Outboxes.HasRefusedFork)
+	codeListField(c, 16, &findings.Query.ObjectorIndexes, codeUint)
+	codeFlagField(c, 18, &findings.Query.HasRefusedFork)
 }
 
 // codeHeartbeatFields has the tags below 16.
@@ -69,7 +64,6 @@ func codeHeartbeatFields(c *coder, state *HeartbeatState) {
 	codeField(c, 1, &state.MergeStage, codeUint)
 	codeFieldIf(c, 2, len(state.UnmergedJobs.Shards) > 0, (*ShardSet)(&state.UnmergedJobs.Shards), codeShardSet)
 	codeField(c, 3, &state.UnmergedJobs.PrefixMask, codeUint)
-	codeField(c, 4, &state.QueueingDevice, codeDevice)
 	codeField(c, 5, &state.DisputingDevice, codeDevice)
 	codeField(c, 6, &state.LowDiskDevice, codeDevice)
 }

@@ -35,30 +35,3 @@ func TestEveryDeviceReportsBlockedShardsAndMissingDevices(t *testing.T) {
 		}
 	}
 }
-
-func TestEveryMemberKnowsOfQueuedSheets(t *testing.T) {
-	t.Parallel()
-	for _, deviceCount := range []int{3, 30} {
-		runOnSeeds(t, func(s *simulation) {
-			s.link.lossProbability = 0
-			s.formMesh(deviceCount)
-			requireNamed := func(expected model.DeviceID) {
-				for _, p := range s.listReachableProcesses() {
-					if actual := p.core.GetQueueingDevice(); actual != expected {
-						s.fail("no-progress", "%s names the queueing device %v; expected %v", p.device.name, actual, expected)
-					}
-				}
-			}
-			d, delay := drawChoice(s.random, s.listDevices()...), 5*s.tuning.HeartbeatInterval/2
-			d.process.core.SetHasQueuedSheets(true)
-			s.runFor(delay)
-			requireNamed(d.id)
-			s.restartDevice(drawChoice(s.random, removeDevices(s.listDevices(), d)...))
-			s.runFor(15 * time.Second)
-			requireNamed(d.id)
-			d.process.core.SetHasQueuedSheets(false)
-			s.runFor(delay)
-			requireNamed(model.DeviceID{})
-		})
-	}
-}

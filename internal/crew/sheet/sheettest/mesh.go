@@ -1,19 +1,17 @@
-// Package sheettest provides an in-memory mesh for the tests of package sheet and its users.
+// Package sheettest provides in-memory devices for the tests of package sheet and its users.
 package sheettest
 
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
-	"io"
-	"maps"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/internal/crew/event/eventtest"
 	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -22,87 +20,36 @@ import (
 // Header starts a sheet, and the output of tally.
 const Header = "site,item,quantity,unit\n"
 
-// maxCopyingModuleSize separates the program of records, which copies its input, from tally.
-const maxCopyingModuleSize = 1024
-
-// Mesh commits each job when it is submitted. Its tally accepts only a sheet in the form of tally's output.
+// Mesh adds members to an [eventtest.Mesh]. Its tally accepts only a sheet in the form of tally's output.
 type Mesh struct {
-	// Intercept, if set, is called before and after each request takes effect. Returning false makes the request unavailable.
-	Intercept func() bool
+	*eventtest.Mesh
+	Policy model.Policy
+	// OtherMemberCount adds members that answer no query, as far as the size of the view is concerned.
+	OtherMemberCount int
 
-	// BlockedPrefix, if set, makes the reads of job IDs that start with it fail as in a blocked shard.
-	BlockedPrefix string
-
-	Epoch, RecoveryEpoch, TrustedBefore model.Epoch
-	UnreachableCount, ListingCount      int
-	// OtherOutboxes adds devices to the result of SurveyOutboxes.
-	OtherOutboxes map[model.DeviceID]model.OutboxState
-	// DeviceNumber is the device of the next requests. Those with lower numbers have left the view.
-	DeviceNumber byte
-
-	mutex    sync.Mutex
-	programs map[model.Digest]model.BlobRef
-	jobs     map[string]model.Answer
+	mutex   sync.Mutex
+	devices []*Device
+	epoch   model.Epoch
 }
 
-// NewMesh returns a mesh without jobs.
-func NewMesh() *Mesh {
-	return &Mesh{programs: map[model.Digest]model.BlobRef{}, jobs: map[string]model.Answer{}}
+// NewMesh returns a mesh without devices that keeps its jobs in jobs.
+func NewMesh(jobs *eventtest.Mesh) *Mesh {
+	jobs.RunProgram = func(_ model.Spec, input []byte) *model.Outcome { return RunTally(string(input)) }
+	return &Mesh{Mesh: jobs, epoch: 1}
 }
 
-// PutProgram remembers the module's reference.
-func (m *Mesh) PutProgram(_ context.Context, reader io.Reader) (model.BlobRef, error) {
-	module, err := io.ReadAll(reader)
-	program := model.MakeBlobRef(module)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.programs[program.Digest] = program
-	return program, err
-}
-
-func (m *Mesh) answerRequest(apply func() model.Answer) model.Answer {
-	runtime.Gosched()
-	if m.Intercept != nil && !m.Intercept() {
-		return model.Answer{Cause: model.CauseTimeout}
-	}
-	m.mutex.Lock()
-	answer := apply()
-	m.mutex.Unlock()
-	if m.Intercept != nil && !m.Intercept() {
-		return model.Answer{Cause: model.CauseTimeout}
-	}
-	return answer
-}
-
-// Submit commits the job unless its ID is taken.
-func (m *Mesh) Submit(_ context.Context, submission node.Submission) (model.Answer, model.Spec, error) {
-	m.mutex.Lock()
-	program, isKnown := m.programs[submission.Program]
-	m.mutex.Unlock()
-	if !isKnown {
-		return model.Answer{}, model.Spec{}, node.ErrUnknownProgram
-	}
-	input, err := io.ReadAll(submission.Input)
-	spec := model.Spec{Program: program, Input: model.MakeBlobRef(input)}
-	return m.answerRequest(func() model.Answer {
-		if _, isTaken := m.jobs[submission.ID]; !isTaken {
-			outcome := &model.Outcome{Output: input, OutputRef: spec.Input}
-			if program.Size > maxCopyingModuleSize {
-				outcome = RunTally(string(input))
-			}
-			m.jobs[submission.ID] = model.Answer{State: model.StateCommitted, Spec: spec, Outcome: outcome}
-		}
-		return m.jobs[submission.ID]
-	}), spec, err
-}
-
-// RunTally returns the outcome of this mesh's tally.
+// RunTally returns the outcome of this mesh's tally. The quantities may be titled stock. A first
+// line "#TEXT" becomes the line "tally: TEXT" of stderr, which is how tally reports dates and references.
 func RunTally(content string) *model.Outcome {
-	var kind supply.Kind
+	var stderr string
+	content = strings.ReplaceAll(strings.TrimPrefix(content, "\ufeff"), "\r\n", "\n")
 	if strings.Contains(content, ",stock,") {
-		kind, content = supply.KindStock, strings.Replace(content, ",stock,", ",quantity,", 1)
+		stderr, content = string(supply.KindStock), strings.Replace(content, ",stock,", ",quantity,", 1)
 	}
-	totals, err := supply.ParseTotals([]byte(strings.TrimPrefix(content, "\ufeff")))
+	if line, rest, _ := strings.Cut(content, "\n"); strings.HasPrefix(line, "#") {
+		stderr, content = stderr+"tally: "+line[1:]+"\n", rest
+	}
+	totals, err := supply.ParseTotals([]byte(content))
 	if strings.Contains(strings.TrimSpace(content), "\n\n") {
 		err = errors.New("the table has an empty line")
 	}
@@ -111,81 +58,110 @@ func RunTally(content string) *model.Outcome {
 	}
 	var output bytes.Buffer
 	_ = supply.WriteTotals(&output, totals) // a buffer takes any write
-	return &model.Outcome{Output: output.Bytes(), OutputRef: model.MakeBlobRef(output.Bytes()), Stderr: []byte(kind)}
+	outcome := eventtest.MakeOutcome(output.Bytes())
+	outcome.Stderr = []byte(stderr)
+	return outcome
 }
 
-// SetJob stores a job of the program with digest ("sha256:HEX"). It is pending if outcome is nil.
-func (m *Mesh) SetJob(id, digest, content string, outcome *model.Outcome) {
-	answer := model.Answer{State: model.StateCommitted, Outcome: outcome, Spec: model.Spec{Input: model.MakeBlobRef([]byte(content))}}
-	_, _ = hex.Decode(answer.Spec.Program.Digest[:], []byte(strings.TrimPrefix(digest, "sha256:"))) // an invalid one names no program
-	if outcome == nil {
-		answer.State = model.StateSaved
-	}
+// Device is a member. While it is cut off, its requests fail and it answers no query.
+type Device struct {
+	*Mesh
+	ID model.DeviceID
+
+	absentSince model.Epoch
+	isInView    bool
+	responder   atomic.Pointer[func(string) bool]
+}
+
+// AddDevice returns a new member.
+func (m *Mesh) AddDevice() *Device {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.jobs[id] = answer
+	m.epoch++
+	m.devices = append(m.devices, &Device{Mesh: m, ID: model.DeviceID{byte(len(m.devices) >> 8), byte(len(m.devices))}, isInView: true})
+	return m.devices[len(m.devices)-1]
 }
 
-// DeleteJob loses a job, as the severe step of a recovery can.
-func (m *Mesh) DeleteJob(id string) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.jobs, id)
+// SetCutOff changes the view.
+func (d *Device) SetCutOff(isCutOff bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.epoch++
+	d.absentSince, d.isInView = map[bool]model.Epoch{true: d.epoch}[isCutOff], d.isInView || !isCutOff
 }
 
-// Get does not wait.
-func (m *Mesh) Get(_ context.Context, id string, _ time.Duration) (model.Answer, error) {
-	return m.answerRequest(func() model.Answer {
-		if m.BlockedPrefix != "" && strings.HasPrefix(id, m.BlockedPrefix) {
-			return model.Answer{Cause: model.CauseShardBlocked}
-		}
-		if answer, isSaved := m.jobs[id]; isSaved {
-			return answer
-		}
-		return model.Answer{State: model.StateNotFound}
-	}), nil
+// LeaveView removes a device that is cut off from the view, as a resize does.
+func (d *Device) LeaveView() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.epoch++
+	d.isInView = false
 }
 
-// OpenOutput returns the output that the answer holds.
-func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser, error) {
-	return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
+func (d *Device) isCutOff() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.absentSince != 0
 }
 
-// SurveyOutboxes reports this device, OtherOutboxes, and UnreachableCount missing ones.
-func (m *Mesh) SurveyOutboxes(context.Context) (model.OutboxSurvey, error) {
-	states := map[model.DeviceID]model.OutboxState{{m.DeviceNumber}: model.OutboxHasNoSheets}
-	maps.Copy(states, m.OtherOutboxes)
-	return model.OutboxSurvey{States: states, UnnamedCount: m.UnreachableCount}, nil
+// Submit fails while the device is cut off.
+func (d *Device) Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error) {
+	if d.isCutOff() {
+		return model.Answer{Cause: model.CauseNoMajority}, model.Spec{}, nil
+	}
+	return d.Mesh.Submit(ctx, submission)
 }
 
-// GetStatus returns the status of the device with DeviceNumber.
-func (m *Mesh) GetStatus() node.Status {
-	return node.Status{Status: model.Status{Device: model.DeviceID{m.DeviceNumber}}, HasDiskSpace: true}
+// Get fails while the device is cut off.
+func (d *Device) Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error) {
+	if d.isCutOff() {
+		return model.Answer{Cause: model.CauseNoMajority}, nil
+	}
+	return d.Mesh.Get(ctx, id, wait)
 }
 
-// GetView returns a view with one member.
-func (m *Mesh) GetView() node.View {
-	return node.View{Epoch: m.Epoch, Policy: model.Policy{AbandonedBefore: m.RecoveryEpoch, TrustedBefore: m.TrustedBefore}, Members: []*model.Member{{Peer: model.Peer{Device: model.DeviceID{m.DeviceNumber}}}}}
+// ListPage fails while the device is cut off.
+func (d *Device) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
+	if d.isCutOff() {
+		return model.ListPage{Cause: model.CauseNoMajority}, nil
+	}
+	return d.Mesh.ListPage(ctx, filter, from)
 }
 
-// maxPageLength is exceeded only in the tests of large sums.
-const maxPageLength = 200
+// GetStatus returns the device's ID, and whether it is connected.
+func (d *Device) GetStatus() node.Status {
+	return node.Status{Status: model.Status{Device: d.ID, IsMember: true, HasMajority: !d.isCutOff()}, HasDiskSpace: true}
+}
 
-// ListPage returns the selected jobs from a key on, in random order if they fit one page.
-func (m *Mesh) ListPage(_ context.Context, filter model.ListFilter, from model.JobKey) (page model.ListPage, _ error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.ListingCount++
-	for id, answer := range m.jobs {
-		if filter.SelectsJob(id, answer.Spec.Program.Digest) && model.HashJobID(id).Compare(from) >= 0 {
-			page.Jobs = append(page.Jobs, model.ListedJob{ID: id, Spec: answer.Spec, Outcome: answer.Outcome})
+// GetView lists the devices that are cut off as absent.
+func (d *Device) GetView() node.View {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	view := node.View{Epoch: d.epoch, Policy: d.Policy}
+	for _, other := range d.devices {
+		if other.isInView {
+			view.Members = append(view.Members, &model.Member{Peer: model.Peer{Device: other.ID}, AbsentSince: other.absentSince})
 		}
 	}
-	if len(page.Jobs) > maxPageLength {
-		slices.SortFunc(page.Jobs, func(left, right model.ListedJob) int {
-			return model.HashJobID(left.ID).Compare(model.HashJobID(right.ID))
-		})
-		page.Jobs, page.Next = page.Jobs[:maxPageLength], model.HashJobID(page.Jobs[maxPageLength].ID)
+	for index := range d.OtherMemberCount {
+		view.Members = append(view.Members, &model.Member{Peer: model.Peer{Device: model.DeviceID{0xff, byte(index >> 8), byte(index)}}, AbsentSince: 1})
 	}
-	return page, nil
+	return view
+}
+
+// SetQueryResponder keeps the function.
+func (d *Device) SetQueryResponder(objectsTo func(string) bool) { d.responder.Store(&objectsTo) }
+
+// QueryMembers asks each device that is connected.
+func (d *Device) QueryMembers(_ context.Context, query model.Query) (model.QueryResult, error) {
+	d.mutex.Lock()
+	devices := slices.Clone(d.devices)
+	d.mutex.Unlock()
+	result := model.QueryResult{Objections: map[model.DeviceID]bool{}}
+	for _, other := range devices {
+		if objectsTo := other.responder.Load(); !other.isCutOff() && !d.isCutOff() {
+			result.Objections[other.ID] = objectsTo == nil || (*objectsTo)(query.Text)
+		}
+	}
+	return result, nil
 }
