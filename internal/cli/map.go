@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/roadmap"
+	"cepheid.example/ceres/internal/roadmap/mapfile"
+)
+
+type mapCommand struct {
+	Import importMapCommand `cmd:"" help:"Check a map of any size, compile it and publish it."`
+}
+
+type importMapCommand struct {
+	File   string `arg:"" help:"OpenStreetMap PBF or XML, GeoJSON, KML, KMZ or a shapefile, also in a .zip or .gz."`
+	Name   string `placeholder:"NAME" help:"The name to publish. The default is roads, or floods for a layer of closures."`
+	Role   string `enum:",roads,closures" default:"" placeholder:"ROLE" help:"roads, or closures if every geometry blocks. By default only marked features block."`
+	Output string `short:"o" placeholder:"FILE" help:"Write the compiled layer to this file and publish nothing. This needs no node."`
+	publishFlags
+	mapFlags
+	meshFlags
+}
+
+func (*importMapCommand) Help() string {
+	return `Whatever the map leaves open is asked now, and never when a route is planned. A plain OpenStreetMap extract needs no answer.
+
+Examples:
+
+	ceres map import mozambique.osm.pbf --bbox 34.2,-20.3,35.1,-19.3
+	ceres map import survey.geojson --closes 'water_cm>30' --ignore inspector
+	ceres map import flood-extent.shp --role closures
+	ceres run route --shared roads -- --from=-19.61,34.74 --to=-19.59,34.77`
+}
+
+// defaultLayerNames are indexed by the role of a layer.
+var defaultLayerNames = map[roadmap.Role]string{roadmap.RoleRoads: "roads", roadmap.RoleClosures: "floods"}
+
+func (c *importMapCommand) Run(ctx context.Context, console *Console) error {
+	answers := c.makeMapOptions()
+	options := roadmap.Options{Role: roadmap.Role(c.Role), Label: cmp.Or(c.Name, getFileName(c.File)), Ignore: answers.Ignore, Closes: answers.Closes, Bounds: answers.Bounds}
+	layer, err := mapfile.CompileFile(c.File, options)
+	if err != nil {
+		return newUsageError("%s: %v", c.File, err)
+	}
+	printNotices(console, layer.Notices)
+	if c.Output == "" {
+		return c.publishContent(ctx, console, &c.meshFlags, client.Publication{
+			Name: cmp.Or(c.Name, defaultLayerNames[layer.Role]), Content: layer.Content, FileName: getFileName(c.File), Role: client.SharedRole(c.Role),
+		})
+	}
+	err = os.WriteFile(c.Output, layer.Content, 0o666)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return console.PrintJSON(layer.Summary)
+	}
+	printNotices(console, []string{layer.Summary.String()})
+	return nil
+}
