@@ -45,11 +45,11 @@ Examples:
 // positionPattern matches what is meant as a position, even an invalid one.
 var positionPattern = regexp.MustCompile(`^\s*[-+\x{2212}]?[0-9.]+\s*,[-+\x{2212}0-9.,\s]*$`)
 
-// protectPositions keeps kong from reading a southern latitude after "closures add" as a flag.
+// protectPositions keeps kong from reading a southern latitude or a western --bbox as a flag.
 func protectPositions(arguments []string) []string {
 	arguments = slices.Clone(arguments)
 	for index, argument := range arguments {
-		if arguments[0] == "closures" && positionPattern.MatchString(argument) && strings.HasPrefix(argument, "-") {
+		if slices.Contains([]string{"closures", "map", "publish"}, arguments[0]) && positionPattern.MatchString(argument) && strings.HasPrefix(argument, "-") {
 			arguments[index] = " " + argument
 		}
 	}

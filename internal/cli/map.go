@@ -12,6 +12,7 @@ import (
 
 type mapCommand struct {
 	Import importMapCommand `cmd:"" help:"Check a map of any size, compile it and publish it."`
+	Round  roundCommand     `cmd:"" help:"Order the stops of a round from a depot, and write it as one GPX file."`
 }
 
 type importMapCommand struct {
@@ -40,7 +41,8 @@ var defaultLayerNames = map[roadmap.Role]string{roadmap.RoleRoads: "roads", road
 
 func (c *importMapCommand) Run(ctx context.Context, console *Console) error {
 	answers := c.makeMapOptions()
-	options := roadmap.Options{Role: roadmap.Role(c.Role), Label: cmp.Or(c.Name, getFileName(c.File)), Ignore: answers.Ignore, Closes: answers.Closes, Bounds: answers.Bounds}
+	options := roadmap.Options{Role: roadmap.Role(c.Role), Label: cmp.Or(c.Name, getFileName(c.File)), Ignore: answers.Ignore,
+		Closes: answers.Closes, Bounds: answers.Bounds}
 	layer, err := mapfile.CompileFile(c.File, options)
 	if err != nil {
 		return newUsageError("%s: %v", c.File, err)
@@ -48,7 +50,8 @@ func (c *importMapCommand) Run(ctx context.Context, console *Console) error {
 	printNotices(console, layer.Notices)
 	if c.Output == "" {
 		return c.publishContent(ctx, console, &c.meshFlags, client.Publication{
-			Name: cmp.Or(c.Name, defaultLayerNames[layer.Role]), Content: layer.Content, FileName: getFileName(c.File), Role: client.SharedRole(c.Role),
+			Name: cmp.Or(c.Name, defaultLayerNames[layer.Role]), Content: layer.Content, FileName: getFileName(c.File),
+			Role: client.SharedRole(c.Role),
 		})
 	}
 	err = os.WriteFile(c.Output, layer.Content, 0o666)

@@ -86,7 +86,8 @@ func (all answers) judgeTag(candidate source.Tag) (result verdict) {
 		case !a.closes && isEqual:
 			result = verdictDismissed
 		case !a.closes && a.value == "", a.isThreshold && number <= a.threshold,
-			a.closes && (trueValues[a.value] && falseValues[value] || falseValues[a.value] && trueValues[value] || named > 0 && numberErr == nil && number == 0):
+			a.closes && (trueValues[a.value] && falseValues[value] || falseValues[a.value] && trueValues[value] ||
+				named > 0 && numberErr == nil && number == 0):
 			result = max(result, verdictIgnored)
 		}
 	}

@@ -26,7 +26,8 @@ var (
 	hostLimits = limits{maxPositionCount: 5_000_000, maxNodeCount: 40_000_000, maxClosurePositionCount: 120_000}
 )
 
-// clipMargin is how far outside the bounds the nodes of OpenStreetMap are kept, so that segments and areas that cross them are whole.
+// clipMargin is how far outside the bounds the nodes of OpenStreetMap are kept, so that segments and areas that cross
+// them are whole.
 const clipMargin = geo.UnitsPerDegree / 10
 
 // checker is the single check of a map. It is the source.Sink of both a publication and a job.
@@ -49,7 +50,8 @@ type checker struct {
 
 	// collections has the index in roadCounts of each document that is a collection. The others share the index 0.
 	collections map[int]int
-	// classCount and explicitCount are the numbers of the current collection's features with a road class, and with a marking or a role.
+	// classCount and explicitCount are the numbers of the current collection's features with a road class, and with a
+	// marking or a role.
 	classCount, explicitCount int
 	keyKinds                  map[string]keyKind
 	assessment                assessment
@@ -70,7 +72,8 @@ func newChecker(options Options, limits limits) (*checker, error) {
 		builder:   graph.Builder{MaxPositionCount: limits.maxPositionCount},
 		doubtList: doubtList{looseWays: map[int]float64{}, roadCounts: []int{0}, ignoredKeys: map[string]bool{}},
 	}
-	c.reader = source.Reader{Sink: c, MaxPositionCount: limits.maxPositionCount, MaxNodeCount: limits.maxNodeCount, NeedsBareNodes: c.role == RoleClosures}
+	c.reader = source.Reader{Sink: c, MaxPositionCount: limits.maxPositionCount, MaxNodeCount: limits.maxNodeCount,
+		NeedsBareNodes: c.role == RoleClosures}
 	var err error
 	c.answers, err = parseAnswers(options)
 	if err != nil || options.Bounds == "" {
@@ -161,9 +164,13 @@ func (c *checker) finish() (*Map, error) {
 		return nil, err
 	}
 	m := &Map{Trip: c.trip, layers: append([]*graph.Layer{&c.own}, c.compiledLayers...)}
-	roadLayers := slices.DeleteFunc(slices.Clone(c.compiledLayers), func(layer *graph.Layer) bool { return layer.Graph == nil })
+	roadLayers := slices.DeleteFunc(slices.Clone(c.compiledLayers), func(layer *graph.Layer) bool {
+		return layer.Graph == nil
+	})
 	for _, layer := range roadLayers {
-		c.hasClasses = c.hasClasses || slices.ContainsFunc(layer.Graph.Edges, func(e graph.Edge) bool { return e.Flags&graph.HasClass != 0 && e.Suits != 0 })
+		c.hasClasses = c.hasClasses || slices.ContainsFunc(layer.Graph.Edges, func(e graph.Edge) bool {
+			return e.Flags&graph.HasClass != 0 && e.Suits != 0
+		})
 	}
 	excludedFlags := graph.Flags(0)
 	if c.hasClasses {
@@ -188,7 +195,8 @@ func (c *checker) finish() (*Map, error) {
 	}
 	for _, barrier := range c.builder.Barriers {
 		if matcher == nil || matcher.MeasureRoadDistance(barrier.Position, graph.BarrierTolerance) <= graph.BarrierTolerance {
-			c.own.Closures.AddShape(graph.Shape{Kind: graph.ShapeBarrier, Value: uint32(barrier.Profiles), Positions: []geo.Position{barrier.Position}})
+			c.own.Closures.AddShape(graph.Shape{Kind: graph.ShapeBarrier, Value: uint32(barrier.Profiles),
+				Positions: []geo.Position{barrier.Position}})
 		}
 	}
 	own := c.own // a pointer into c would retain the builder
@@ -208,8 +216,10 @@ func (c *checker) buildGraph(roadLayers []*graph.Layer, excludedFlags graph.Flag
 		for edge := range int32(len(g.Edges)) {
 			if g.Edges[edge].Flags&excludedFlags != 0 {
 				name, _ := g.GetText(edge)
-				d := doubt{reach: reachVicinity, feature: fmt.Sprintf("%s (%q)", layer.Label, name), tags: c.makeDoubtTags(geometryKey, "line", causeUnknownFeature)}
-				c.doubts.AddShape(graph.Shape{Kind: graph.ShapeLine, Radius: graph.PositionTolerance, Text: d.encode(), Positions: g.AppendPositions(nil, edge)})
+				d := doubt{reach: reachVicinity, feature: fmt.Sprintf("%s (%q)", layer.Label, name),
+					tags: c.makeDoubtTags(geometryKey, "line", causeUnknownFeature)}
+				c.doubts.AddShape(graph.Shape{Kind: graph.ShapeLine, Radius: graph.PositionTolerance, Text: d.encode(),
+					Positions: g.AppendPositions(nil, edge)})
 			}
 		}
 		wayCount := len(c.builder.Ways)

@@ -56,7 +56,8 @@ func (c *checker) addClosure(f *source.Feature, tags source.Tags) error {
 		if len(doubts) > 0 {
 			c.addSizeDoubt(f, shape.Positions, size.maxRadius, doubts)
 		}
-		if c.bounds != nil && !c.bounds.Expand(geo.NewPlane(shape.Positions[0]).ConvertMargin(size.radius+LargestMaxOffset)).Overlaps(geo.ComputeBounds(shape.Positions)) {
+		margin := geo.NewPlane(shape.Positions[0]).ConvertMargin(size.radius + LargestMaxOffset)
+		if c.bounds != nil && !c.bounds.Expand(margin).Overlaps(geo.ComputeBounds(shape.Positions)) {
 			continue
 		}
 		if len(shape.Positions) > c.limits.maxClosurePositionCount {
@@ -65,7 +66,8 @@ func (c *checker) addClosure(f *source.Feature, tags source.Tags) error {
 		}
 		c.closureCount++
 		if c.closureCount > maxClosureCount {
-			return fmt.Errorf("the input has more than %d closed points, lines and polygons; clip it with --bbox, or merge them", maxClosureCount)
+			return fmt.Errorf("the input has more than %d closed points, lines and polygons; clip it with --bbox, or merge them",
+				maxClosureCount)
 		}
 		c.own.Closures.AddShape(shape)
 	}
@@ -74,7 +76,8 @@ func (c *checker) addClosure(f *source.Feature, tags source.Tags) error {
 
 // makeClosureShape converts a point, a line, or a ring with its holes.
 func makeClosureShape(f *source.Feature, parts []source.Part) (graph.Shape, error) {
-	shape := graph.Shape{Kind: graph.ShapePolygon, Text: []byte(truncateText(f.Name, maxNameSize)), Positions: f.GetPositions(parts[0])}
+	shape := graph.Shape{Kind: graph.ShapePolygon, Text: []byte(truncateText(f.Name, maxNameSize)),
+		Positions: f.GetPositions(parts[0])}
 	switch kind := parts[0].Kind; {
 	case kind == source.Point:
 		shape.Kind = graph.ShapePoint
@@ -134,7 +137,8 @@ func parseSize(tags source.Tags) (size closureSize) {
 	const metresPerNauticalMile = 1852 // the largest unit in use
 	for _, candidate := range tags {
 		key, value := candidate.Key, candidate.Value
-		if !containsAny(key, sizeStems) && !sizeKeys[key] || !strings.ContainsAny(value, "123456789") || candidate.IsOSM && key != "radius" {
+		if !containsAny(key, sizeStems) && !sizeKeys[key] || !strings.ContainsAny(value, "123456789") ||
+			candidate.IsOSM && key != "radius" {
 			continue
 		}
 		number, err := strconv.ParseFloat(strings.TrimRight(value, " m"), 64)
@@ -179,7 +183,8 @@ func findOtherUnit(sizeKey string, tags source.Tags) (unit doubtTag) {
 	return unit
 }
 
-// addSizeDoubt asks about a closure that may be larger than its geometry. A route beyond maxRadius is right under every reading.
+// addSizeDoubt asks about a closure that may be larger than its geometry. A route beyond maxRadius is right under
+// every reading.
 func (c *checker) addSizeDoubt(f *source.Feature, positions []geo.Position, maxRadius float64, doubts []doubtTag) {
 	box := geo.ComputeBounds(positions)
 	buffer := source.Feature{Location: f.Location, Tags: f.Tags, Name: f.Name}
@@ -188,7 +193,8 @@ func (c *checker) addSizeDoubt(f *source.Feature, positions []geo.Position, maxR
 }
 
 func makeRing(box geo.Box) []geo.Position {
-	southEast, northWest := geo.Position{Longitude: box.High.Longitude, Latitude: box.Low.Latitude}, geo.Position{Longitude: box.Low.Longitude, Latitude: box.High.Latitude}
+	southEast, northWest := geo.Position{Longitude: box.High.Longitude, Latitude: box.Low.Latitude},
+		geo.Position{Longitude: box.Low.Longitude, Latitude: box.High.Latitude}
 	return []geo.Position{box.Low, southEast, box.High, northWest, box.Low}
 }
 

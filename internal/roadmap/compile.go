@@ -46,7 +46,8 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 	if err != nil {
 		return nil, err
 	}
-	compiled := graph.Layer{Label: truncateText(options.Label, maxNameSize), Graph: m.Graph, Closures: m.GetClosures(), Trip: m.Trip.formatDocuments()}
+	compiled := graph.Layer{Label: truncateText(options.Label, maxNameSize), Graph: m.Graph, Closures: m.GetClosures(),
+		Trip: m.Trip.formatDocuments()}
 	for _, layer := range m.layers {
 		compiled.Label = cmp.Or(compiled.Label, layer.Label)
 		compiled.Dividers = append(compiled.Dividers, layer.Dividers...)
@@ -69,7 +70,8 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 	if len(result.Content) > MaxLayerSize {
 		return nil, fmt.Errorf("the compiled layer has %d bytes, and the limit is %d; import a smaller area with --bbox, or simplify it", len(result.Content), MaxLayerSize)
 	}
-	result.IsSourceEquivalent = options.Role == RoleUndeclared && len(options.Ignore)+len(options.Closes) == 0 && options.Bounds == ""
+	result.IsSourceEquivalent = options.Role == RoleUndeclared && len(options.Ignore)+len(options.Closes) == 0 &&
+		options.Bounds == ""
 	return result, nil
 }
 
@@ -140,25 +142,29 @@ func (l *Layer) compareClosures(layer *graph.Layer, roadLayers [][]byte) (err er
 		return nil
 	}
 	matcher := graph.NewMatcher(g, graph.FullAccess)
-	layer.Closures.VisitShapes(func(kind graph.ShapeKind, _ geo.Box) bool { return kind != graph.ShapeBarrier && err == nil }, func(s *graph.Shape) {
-		description := "the closure at " + s.Positions[0].String()
-		if len(s.Text) > 0 {
-			description += fmt.Sprintf(" (%q)", s.Text)
-		}
-		switch {
-		case matcher.HasSwappedAxes(s.Bounds):
-			err = fmt.Errorf("%s is far from the roads, and would be among them with its latitude and longitude swapped", description)
-		case s.Kind == graph.ShapePoint && s.Radius == 0 && matcher.MeasureRoadDistance(s.Positions[0], graph.AmbiguousDistance) > graph.AmbiguousDistance:
-			err = fmt.Errorf("%s is more than %d m from every road; move it onto the road, or give it a radius in metres", description, graph.AmbiguousDistance)
-		case len(l.Summary.BlockedRoads) < maxBlockedRoadCount:
-			if segment, isBlocked := matcher.ProbeClosure(s); isBlocked {
-				name, _ := g.GetText(segment.Edge)
-				if name = cmp.Or(name, "an unnamed road"); !slices.Contains(l.Summary.BlockedRoads, name) {
-					l.Summary.BlockedRoads = append(l.Summary.BlockedRoads, name)
+	layer.Closures.VisitShapes(func(kind graph.ShapeKind, _ geo.Box) bool { return kind != graph.ShapeBarrier && err == nil },
+		func(s *graph.Shape) {
+			description := "the closure at " + s.Positions[0].String()
+			if len(s.Text) > 0 {
+				description += fmt.Sprintf(" (%q)", s.Text)
+			}
+			switch {
+			case matcher.HasSwappedAxes(s.Bounds):
+				err = fmt.Errorf("%s is far from the roads, and would be among them with its latitude and longitude swapped",
+					description)
+			case s.Kind == graph.ShapePoint && s.Radius == 0 &&
+				matcher.MeasureRoadDistance(s.Positions[0], graph.AmbiguousDistance) > graph.AmbiguousDistance:
+				err = fmt.Errorf("%s is more than %d m from every road; move it onto the road, or give it a radius in metres",
+					description, graph.AmbiguousDistance)
+			case len(l.Summary.BlockedRoads) < maxBlockedRoadCount:
+				if segment, isBlocked := matcher.ProbeClosure(s); isBlocked {
+					name, _ := g.GetText(segment.Edge)
+					if name = cmp.Or(name, "an unnamed road"); !slices.Contains(l.Summary.BlockedRoads, name) {
+						l.Summary.BlockedRoads = append(l.Summary.BlockedRoads, name)
+					}
 				}
 			}
-		}
-	})
+		})
 	if layer.Graph == nil && len(l.Summary.BlockedRoads) == 0 {
 		l.Notices = append(l.Notices, fmt.Sprintf("no closure touches a published road; those are within %s (west, south, east, north)", g.GetBounds()))
 	}

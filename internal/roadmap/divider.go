@@ -23,7 +23,7 @@ const (
 
 var (
 	dividerNames = [...]string{"a barrier", "water", "a cliff", "a ditch", "a railway", "a wall or fence"}
-	waterKinds   = makeSet("water wetland coastline bay strait mud glacier reservoir basin river riverbank stream canal")
+	waterKinds   = makeSet(`water wetland coastline bay strait mud glacier reservoir basin river riverbank stream canal`)
 )
 
 // classifyDivider returns the kind of a line or ring that is not a road.
@@ -67,16 +67,17 @@ func (m *Map) FindDivider(stop, onRoad geo.Position) (name string) {
 		return ""
 	}
 	for _, layer := range m.layers {
-		layer.Dividers.VisitShapes(func(_ graph.ShapeKind, box geo.Box) bool { return box.Overlaps(bounds) }, func(s *graph.Shape) {
-			if dividerKind(s.Value) >= dividerDitch && offset <= graph.PositionTolerance {
-				return
-			}
-			for index, to := range s.Positions[1:] {
-				if geo.DoSegmentsTouch(stop, onRoad, s.Positions[index], to) {
-					name = dividerNames[int(s.Value%uint32(len(dividerNames)))]
+		layer.Dividers.VisitShapes(func(_ graph.ShapeKind, box geo.Box) bool { return box.Overlaps(bounds) },
+			func(s *graph.Shape) {
+				if dividerKind(s.Value) >= dividerDitch && offset <= graph.PositionTolerance {
+					return
 				}
-			}
-		})
+				for index, to := range s.Positions[1:] {
+					if geo.DoSegmentsTouch(stop, onRoad, s.Positions[index], to) {
+						name = dividerNames[int(s.Value%uint32(len(dividerNames)))]
+					}
+				}
+			})
 	}
 	return name
 }

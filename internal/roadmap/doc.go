@@ -10,5 +10,5 @@
 // otherwise repeated as a note of the route.
 //
 // The packages below this one are geo (positions), source (text formats) and graph (the compiled form), which are
-// all linked into the program, and mapfile (the other formats), which is not.
+// all linked into the program, and mapfile (the other formats) and round, which are not.
 package roadmap

@@ -99,7 +99,8 @@ func (d *doubt) encode() []byte {
 	data := binary.AppendUvarint([]byte{byte(d.reach), byte(d.condition), byte(d.access)}, uint64(d.index))
 	data = geo.AppendBytes(data, d.feature)
 	for _, tag := range d.tags[:min(len(d.tags), maxFeatureDoubtCount)] {
-		data = geo.AppendBytes(geo.AppendBytes(append(data, byte(tag.cause)), tag.key), truncateText(tag.value, maxDoubtValueSize))
+		data = geo.AppendBytes(geo.AppendBytes(append(data, byte(tag.cause)), tag.key),
+			truncateText(tag.value, maxDoubtValueSize))
 	}
 	return data
 }
@@ -107,7 +108,8 @@ func (d *doubt) encode() []byte {
 // decodeDoubt returns the fields before the feature's description, and a decoder for readText.
 func decodeDoubt(s *graph.Shape) (doubt, geo.Decoder) {
 	decoder := geo.Decoder{Data: s.Text}
-	d := doubt{reach: reach(decoder.ReadUint()), condition: condition(decoder.ReadUint()), access: graph.Access(decoder.ReadUint())}
+	d := doubt{reach: reach(decoder.ReadUint()), condition: condition(decoder.ReadUint()),
+		access: graph.Access(decoder.ReadUint())}
 	d.index = int(decoder.ReadUint())
 	return d, decoder
 }
@@ -176,7 +178,8 @@ func (l *doubtList) findQuestions(matcher *graph.Matcher, access graph.Access, i
 			}
 			if index < 0 {
 				index, lastFeatures = len(questions), append(lastFeatures, "")
-				questions = append(questions, Question{Key: tag.key, Feature: describeDoubt(d, s), Cause: tag.describeCause(), Answer: tag.describeAnswer()})
+				questions = append(questions, Question{Key: tag.key, Feature: describeDoubt(d, s), Cause: tag.describeCause(),
+					Answer: tag.describeAnswer()})
 			}
 			question := &questions[index]
 			if lastFeatures[index] != d.feature {
@@ -222,7 +225,8 @@ func (l *doubtList) concernsRoads(matcher *graph.Matcher, d doubt, s *graph.Shap
 		}
 		return matcher.FollowsLine(s.Positions, graph.PositionTolerance, false)
 	case reachVicinity:
-		if d.condition == conditionStrayPoint && len(s.Positions) == 1 && matcher.MeasureRoadDistance(s.Positions[0], graph.BarrierTolerance) <= graph.BarrierTolerance {
+		if d.condition == conditionStrayPoint && len(s.Positions) == 1 &&
+			matcher.MeasureRoadDistance(s.Positions[0], graph.BarrierTolerance) <= graph.BarrierTolerance {
 			return false
 		}
 		_, isNear := matcher.ProbeVicinity(s, s.Radius)
@@ -262,7 +266,8 @@ func (t doubtTag) describeCause() string {
 	case causeSize:
 		return property + `, which may be the size of the closure or its unit; only a Point has a size, in metres under "radius_m"`
 	case causeCollection:
-		return fmt.Sprintf("the collection is marked or named as a flood or an obstacle by %.60q, and its features are not", t.value)
+		return fmt.Sprintf("the collection is marked or named as a flood or an obstacle by %.60q, and its features are not",
+			t.value)
 	}
 	return property + ", which may close a road"
 }

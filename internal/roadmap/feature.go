@@ -14,7 +14,8 @@ import (
 // blockingHazards close every road in their area.
 var blockingHazards = makeSet("minefield landmine landmines uxo unexploded_ordnance landslide")
 
-var geometryNames = [...]string{source.Point: "point", source.Line: "line", source.Polygon: "polygon", source.Hole: "polygon"}
+var geometryNames = [...]string{source.Point: "point", source.Line: "line", source.Polygon: "polygon",
+	source.Hole: "polygon"}
 
 // NeedsRelation implements source.Sink.
 func (c *checker) NeedsRelation(tags source.Tags) bool {
@@ -71,7 +72,8 @@ func classifySubject(tags source.Tags) subject {
 	switch {
 	case hasKeyIn(tags, siteKeys):
 		return subjectSite
-	case hasKeyIn(tags, featureKeys) || isMapDetail(tags) || placeKinds[tags.GetValue("place")] || len(tags) > 0 && tags[0].IsOSM && tags[len(tags)-1].IsOSM:
+	case hasKeyIn(tags, featureKeys) || isMapDetail(tags) || placeKinds[tags.GetValue("place")] ||
+		len(tags) > 0 && tags[0].IsOSM && tags[len(tags)-1].IsOSM:
 		return subjectScenery
 	}
 	return subjectAddition
@@ -79,7 +81,8 @@ func classifySubject(tags source.Tags) subject {
 
 // makeDoubtTags returns a doubt about something other than a property, unless an answer ignores it.
 func (c *checker) makeDoubtTags(key, value string, cause cause) []doubtTag {
-	if verdict := c.answers.judgeTag(source.Tag{Key: key, Value: value}); verdict == verdictIgnored || verdict == verdictDismissed {
+	if verdict := c.answers.judgeTag(source.Tag{Key: key, Value: value}); verdict == verdictIgnored ||
+		verdict == verdictDismissed {
 		return nil
 	}
 	return []doubtTag{{key, value, cause}}
@@ -97,8 +100,10 @@ func (c *checker) addShores(f *source.Feature) {
 
 func (c *checker) addPoint(f *source.Feature) error {
 	// A shop or a tree may stand on a road's node, and its opening hours or its state are not the road's.
-	isRoadNode := f.Tags.GetValue("barrier")+f.Tags.GetRoadClass()+f.Tags.GetValue("ford") != "" || !hasKeyIn(f.Tags, featureKeys) && f.Tags.GetOSMID() > 0
-	isRoadNode = isRoadNode && (!hasKeyIn(f.Tags, siteKeys) || f.Tags.GetValue("barrier") != "") && f.Tags.GetValue("place") == ""
+	isRoadNode := f.Tags.GetValue("barrier")+f.Tags.GetRoadClass()+f.Tags.GetValue("ford") != "" ||
+		!hasKeyIn(f.Tags, featureKeys) && f.Tags.GetOSMID() > 0
+	isRoadNode = isRoadNode && (!hasKeyIn(f.Tags, siteKeys) || f.Tags.GetValue("barrier") != "") &&
+		f.Tags.GetValue("place") == ""
 	var blockedProfiles graph.ProfileMask
 	var a *assessment
 	if isRoadNode {
@@ -122,14 +127,16 @@ func (c *checker) addPoint(f *source.Feature) error {
 		}
 	}
 	if len(c.builder.Barriers) > c.limits.maxPositionCount/5 {
-		return fmt.Errorf("the input has more than %d barriers; import a smaller area with `ceres map import --bbox`", c.limits.maxPositionCount/5)
+		return fmt.Errorf("the input has more than %d barriers; import a smaller area with `ceres map import --bbox`",
+			c.limits.maxPositionCount/5)
 	}
 	if isMapFeature(f.Tags) || isMapDetail(f.Tags) {
 		// A map has remarks and odd keys on many of its points. They matter only on one that a crew may have drawn.
 		var minorDoubts []doubtTag
 		a.doubts = slices.DeleteFunc(a.doubts, func(tag doubtTag) bool {
 			kind := c.getKeyKind(tag.key)
-			isMinor := tag.cause == causeRemark || (kind == keySign || kind == keyCategory || kind == keyUnknown && f.Tags.GetValue("barrier") == "") && !describesDamage(tag.value)
+			isMinor := tag.cause == causeRemark || (kind == keySign || kind == keyCategory ||
+				kind == keyUnknown && f.Tags.GetValue("barrier") == "") && !describesDamage(tag.value)
 			if isMinor {
 				minorDoubts = append(minorDoubts, tag)
 			}
@@ -139,7 +146,8 @@ func (c *checker) addPoint(f *source.Feature) error {
 			minorDoubts = append(minorDoubts, doubtTag{"name", name, causeRemark})
 		}
 		if f.Tags.GetOSMID() <= 0 && a.marking < markingOpen {
-			c.addDoubt(f, doubt{reach: reachVicinity, condition: conditionSmallCollection, index: c.getCollection(f.Location), tags: minorDoubts}, graph.AmbiguousDistance)
+			c.addDoubt(f, doubt{reach: reachVicinity, condition: conditionSmallCollection, index: c.getCollection(f.Location),
+				tags: minorDoubts}, graph.AmbiguousDistance)
 		}
 	}
 	if blockedProfiles != 0 && !hasKeyIn(f.Tags, siteKeys) {
@@ -163,12 +171,14 @@ func (c *checker) addOtherFeature(f *source.Feature) error {
 	a := c.assessTags(f, classifySubject(f.Tags))
 	for _, part := range f.Parts {
 		line := f.GetPositions(part)
-		if kind := classifyDivider(a.tags, geo.IsRing(line)); kind != dividerNone && f.Members == nil && a.marking != markingClosed {
+		if kind := classifyDivider(a.tags, geo.IsRing(line)); kind != dividerNone && f.Members == nil &&
+			a.marking != markingClosed {
 			c.addDivider(line, kind)
 		}
 	}
 	if len(f.Parts) > 0 && !geo.IsRing(f.GetPositions(f.Parts[0])) && a.tags.GetValue("barrier") != "" {
-		c.addBarrierDoubt(f, a, getBlockedProfiles(a.tags), graph.BarrierTolerance/2.0) // a fence along a road does not close it
+		c.addBarrierDoubt(f, a, getBlockedProfiles(a.tags),
+			graph.BarrierTolerance/2.0) // a fence along a road does not close it
 	}
 	return c.addAssessedFeature(f, a)
 }
@@ -177,7 +187,8 @@ func (c *checker) addOtherFeature(f *source.Feature) error {
 func findHazard(tags source.Tags) source.Tag {
 	for _, candidate := range tags {
 		switch key, value := candidate.Key, candidate.Value; {
-		case key == "hazard" && !falseValues[value] && !areAllIn(value, warningHazards), key == "military" && value == "danger_area",
+		case key == "hazard" && !falseValues[value] && !areAllIn(value, warningHazards), key == "military" &&
+			value == "danger_area",
 			(key == "natural" || key == "landuse" || key == "military" || key == "geological") && blockingHazards[value]:
 			return candidate
 		}
@@ -213,7 +224,8 @@ func (c *checker) addAssessedFeature(f *source.Feature, a *assessment) error {
 	case len(f.Parts) == 0:
 		return nil
 	case blockingHazards[hazard.Value] && (isArea || hazard.IsOSM):
-		c.addNotice(hazard.Key+"="+hazard.Value, f, "closure for "+hazard.Key+"="+hazard.Value+"; --ignore "+hazard.Key+"="+hazard.Value+" opens it")
+		c.addNotice(hazard.Key+"="+hazard.Value, f,
+			"closure for "+hazard.Key+"="+hazard.Value+"; --ignore "+hazard.Key+"="+hazard.Value+" opens it")
 		return c.addClosure(f, a.tags)
 	case hazard.Key != "" && (isArea || !hazard.IsOSM):
 		d.tags = []doubtTag{{hazard.Key, hazard.Value, causeHazard}}
@@ -268,12 +280,14 @@ func (c *checker) FinishCollection(members *source.Feature) error {
 	isNamed := describesDamage(name) || hasWord(name, alarmWords) || classCount == 0 && strings.Contains(name, "flood")
 	index := slices.IndexFunc(members.Tags, func(member source.Tag) bool {
 		var a assessment
-		return member.Key != "name" && a.readMarking(member, c.getKeyKind(member.Key), subjectAddition) && a.marking == markingClosed
+		return member.Key != "name" && a.readMarking(member, c.getKeyKind(member.Key), subjectAddition) &&
+			a.marking == markingClosed
 	})
 	if index >= 0 {
 		name = members.Tags[index].Key
 	}
-	if c.role == RoleUndeclared && (index >= 0 || isNamed && explicitCount == 0 && c.countRoads(source.Location{Document: members.Location.Document}) > 0) {
+	if c.role == RoleUndeclared && (index >= 0 ||
+		isNamed && explicitCount == 0 && c.countRoads(source.Location{Document: members.Location.Document}) > 0) {
 		c.addDoubt(members, doubt{tags: c.makeDoubtTags(collectionKey, name, causeCollection)}, 0)
 	}
 	return c.setOptions(members.Tags)

@@ -62,7 +62,8 @@ func isLimitKey(name string) bool {
 	switch {
 	case name == "width" || name == "est_width" || name == "width_m":
 		return true
-	case strings.HasPrefix(name, "max_") || containsAny(name, []string{"limit", "clearance", "capacity", "_restriction", "_max"}):
+	case strings.HasPrefix(name, "max_") || containsAny(name,
+		[]string{"limit", "clearance", "capacity", "_restriction", "_max"}):
 		return findDimension(name) != dimensionUnknown
 	}
 	return strings.HasPrefix(name, "max") && !containsAny(name, []string{"speed", "stay"})

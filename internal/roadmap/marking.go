@@ -21,14 +21,16 @@ const (
 
 // These lists can only close a road or raise a question, so a word that they lack opens nothing that a key has closed.
 var (
-	damageWords = makeSet(`closed closure closures blocked blockage collapsed destroyed damaged washed washedout impassable unpassable
-		inaccessible unusable unsafe obstructed barricaded roadblock roadblocks mined
-		fechada fechado bloqueada bloqueado interditada interditado intransitável intransitavel destruída destruida destruído destruido
-		desabou caiu danificada intransitable colapsado derrumbado dañado
-		fermée barrée bloqué bloquée coupée effondré effondrée détruit détruite emporté impraticable eingestürzt unpassierbar ditutup`)
-	damagePhrases = []string{"bridge out", "bridge down", "bridge gone", "tree down", "swept away", "not passable", "do not cross", "do not drive", "under water"}
+	damageWords = makeSet(`closed closure closures blocked blockage collapsed destroyed damaged washed washedout impassable
+		unpassable inaccessible unusable unsafe obstructed barricaded roadblock roadblocks mined fechada fechado bloqueada
+		bloqueado interditada interditado intransitável intransitavel destruída destruida destruído destruido desabou caiu
+		danificada intransitable colapsado derrumbado dañado fermée barrée bloqué bloquée coupée effondré effondrée détruit
+		détruite emporté impraticable eingestürzt unpassierbar ditutup`)
+	damagePhrases = []string{"bridge out", "bridge down", "bridge gone", "tree down", "swept away", "not passable",
+		"do not cross", "do not drive", "under water"}
 	// alarmWords may also describe the past, or be part of a name.
-	alarmWords   = makeSet("flooded inundated submerged landslide landslip mudslide rockslide sinkhole washout minefield landmines uxo")
+	alarmWords = makeSet(`flooded inundated submerged landslide landslip mudslide rockslide sinkhole washout minefield
+		landmines uxo`)
 	cautionWords = makeSet("avoid beware caution danger dangerous max only warning")
 	// collapseWords describe a site whose state may also close the road beside it.
 	collapseWords      = makeSet("collapsed destroyed rubble road bridge street")
@@ -37,15 +39,16 @@ var (
 		"weak bridge", "too weak", "weight limit", "no-go", "keep out",
 	}
 	// mappingWords are those of a "fixme" that is only about the map.
-	mappingWords = makeSet(`a accuracy add aerial align alignment and approx approximate approximated check classification confirm continuation
-		continue continued continues correct estimate estimated exact fixme from geometry gps imagery improve inaccurate incomplete is lanes
-		location maxspeed missing name names need needed needs of please position ref resurvey road street streetname stub survey tag
-		tagging tags the this verify way yes`)
+	mappingWords = makeSet(`a accuracy add aerial align alignment and approx approximate approximated check classification
+		confirm continuation continue continued continues correct estimate estimated exact fixme from geometry gps imagery
+		improve inaccurate incomplete is lanes location maxspeed missing name names need needed needs of please position ref
+		resurvey road street streetname stub survey tag tagging tags the this verify way yes`)
 	// warningHazards are values of "hazard" for a warning sign on an open road.
-	warningHazards = makeSet(`animal_crossing bump children contraflow curve curves cyclists dangerous_junction dip falling_rocks fog
-		frost_heave horse_riders ice loose_gravel low_flying_aircraft pedestrians queues_likely road_narrows school_crossing school_zone
-		side_winds slippery turn turns none`)
-	bridgeKinds = makeSet("aqueduct bailey bascule boardwalk cantilever covered culvert lift movable pontoon simple_brunnel suspension swing trestle viaduct yes")
+	warningHazards = makeSet(`animal_crossing bump children contraflow curve curves cyclists dangerous_junction dip
+		falling_rocks fog frost_heave horse_riders ice loose_gravel low_flying_aircraft pedestrians queues_likely road_narrows
+		school_crossing school_zone side_winds slippery turn turns none`)
+	bridgeKinds = makeSet(`aqueduct bailey bascule boardwalk cantilever covered culvert lift movable pontoon simple_brunnel
+		suspension swing trestle viaduct yes`)
 	// neutralValues are directions, traffic signs and types of elements that restrict no profile.
 	neutralValues = makeSet(`both two-way two_way twoway up down clockwise anticlockwise city_limit give_way maxspeed stop
 		way node multipolygon boundary highway road street`)
@@ -119,7 +122,8 @@ func (c *checker) assessTags(f *source.Feature, about subject) *assessment {
 			}
 		case verdictIgnored:
 			// Whoever ignores a column of remarks has not read them all, so one that names damage still closes its road.
-			if about == subjectRoad && (kind == keyNote || kind == keyName) && a.closingTag.Key == "" && describesDamage(candidate.Value) {
+			if about == subjectRoad && (kind == keyNote || kind == keyName) && a.closingTag.Key == "" &&
+				describesDamage(candidate.Value) {
 				a.closingTag, a.isTextClosing = candidate, true
 			}
 		}
@@ -164,7 +168,8 @@ func (a *assessment) readMarking(candidate source.Tag, kind keyKind, about subje
 	}
 	switch {
 	case kind == keyFlooded, kind == keyClosed && canBlockRoad, candidate.Key == "water" && canBlockRoad:
-		choose(trueValues[value] || floodWords[normalizeWord(value)], falseValues[value] || dryWords[normalizeWord(value)], markingDry)
+		choose(trueValues[value] || floodWords[normalizeWord(value)], falseValues[value] ||
+			dryWords[normalizeWord(value)], markingDry)
 	case kind == keyBlocked:
 		choose(trueValues[value], falseValues[value], markingOpen)
 	case kind == keyPassable:
@@ -219,17 +224,20 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, tags sour
 			cause = causeRemark
 		}
 	case keyCategory:
-		if closes = !isOSM && describesDamage(value); len(splitWords(value)) > 0 && !neutralValues[value] && !vehicleClasses[value] && value != tags.GetRoadClass() {
+		if closes = !isOSM && describesDamage(value); len(splitWords(value)) > 0 && !neutralValues[value] &&
+			!vehicleClasses[value] && value != tags.GetRoadClass() {
 			cause = causeValue
 		}
 	case keySign:
 		// OpenStreetMap repeats the effect of a sign as a rule.
-		if !neutralValues[value] && (candidate.Key == "direction" || tags.GetValue("maxspeed") == "" && !slices.ContainsFunc(tags, isAccessOrLimit)) {
+		if !neutralValues[value] && (candidate.Key == "direction" ||
+			tags.GetValue("maxspeed") == "" && !slices.ContainsFunc(tags, isAccessOrLimit)) {
 			cause = causeValue
 		}
 	case keyStatus:
 		if !openStatuses[normalizeWord(value)] { // a state can also be a province
-			closes, cause = !strings.HasSuffix(candidate.Key, "state") || describesDamage(value) || isOSM && candidate.Key == "bridge:state", causeValue
+			closes, cause = !strings.HasSuffix(candidate.Key, "state") || describesDamage(value) ||
+				isOSM && candidate.Key == "bridge:state", causeValue
 		}
 	case keyUsable:
 		closes = !trueValues[value]
@@ -268,7 +276,8 @@ func isAccessOrLimit(candidate source.Tag) bool {
 	return isRule && parsed.kind != ruleOneway
 }
 
-// assessOtherTag asks about a tag that may make a feature other than a road an obstacle. It is not from the OpenStreetMap database.
+// assessOtherTag asks about a tag that may make a feature other than a road an obstacle. It is not from the
+// OpenStreetMap database.
 func (a *assessment) assessOtherTag(candidate source.Tag, kind keyKind, about subject, f *source.Feature) {
 	value, isSitePoint := candidate.Value, about == subjectSite && f.IsPoint()
 	isReported := (describesDamage(value) || isAlarming(value)) && (!isSitePoint || hasWord(value, collapseWords))
@@ -288,11 +297,13 @@ func (a *assessment) assessOtherTag(candidate source.Tag, kind keyKind, about su
 		isDoubtful, cause = resemblesClosure(candidate) && !isSitePoint, causeKey
 	case keyNote:
 		isDrawn := f.Tags.GetOSMID() <= 0 && (about == subjectAddition || about == subjectScenery && f.IsPoint())
-		if isDoubtful, cause = isReported || isDrawn && !isMappingNote(candidate), causeText; !isReported && about == subjectScenery {
+		if isDoubtful, cause = isReported || isDrawn && !isMappingNote(candidate), causeText; !isReported &&
+			about == subjectScenery {
 			cause = causeRemark
 		}
 	case keyName, keyCategory:
-		isDoubtful, cause = isReported && about != subjectSite || about == subjectAddition && f.IsPoint() && f.Tags.GetOSMID() <= 0, causeText
+		isDoubtful, cause = isReported && about != subjectSite ||
+			about == subjectAddition && f.IsPoint() && f.Tags.GetOSMID() <= 0, causeText
 	default:
 		isDoubtful, cause = isReported, causeText
 	}
@@ -305,8 +316,10 @@ func (a *assessment) assessOtherTag(candidate source.Tag, kind keyKind, about su
 // or it is a "fixme" of mappingWords.
 func isMappingNote(note source.Tag) bool {
 	prefix, suffix, _ := strings.Cut(note.Key, ":")
-	return strings.Trim(note.Value, "0123456789_-./:+tz*? ") == "" || prefix == "fixme" && hasOnlyWords(note.Value, mappingWords) && len(splitWords(note.Value)) > 0 ||
-		suffix == "name" || suffix == "ref" || suffix == "source" || strings.HasPrefix(note.Value, "http") && !strings.Contains(note.Value, " ") ||
+	return strings.Trim(note.Value, "0123456789_-./:+tz*? ") == "" ||
+		prefix == "fixme" && hasOnlyWords(note.Value, mappingWords) && len(splitWords(note.Value)) > 0 ||
+		suffix == "name" || suffix == "ref" || suffix == "source" ||
+		strings.HasPrefix(note.Value, "http") && !strings.Contains(note.Value, " ") ||
 		dryWords[note.Value] || note.Value == "fixme"
 }
 
@@ -322,7 +335,8 @@ func isUnusable(candidate source.Tag) bool {
 	case "ford", "ice_road", "winter_road", "seasonal", "tidal", "dry_weather_only", "locked":
 		return !hasWord(suffix, unrelatedQualifiers, unrelatedKeys)
 	case "barrier":
-		return suffix != "" && !hasWord(suffix, unrelatedQualifiers, unrelatedKeys, neutralKeys) && suffix != "height" && suffix != "personnel"
+		return suffix != "" && !hasWord(suffix, unrelatedQualifiers, unrelatedKeys, neutralKeys) && suffix != "height" &&
+			suffix != "personnel"
 	case "opening_hours":
 		return suffix == "" && value != "24/7" && value != "00:00-24:00" && value != "mo-su 00:00-24:00"
 	case "construction":

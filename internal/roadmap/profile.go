@@ -34,15 +34,18 @@ var vehicleClasses = makeSet(streetClasses + "motorway motorway_link")
 var profiles = [graph.ProfileCount]profile{
 	{
 		name: "truck", aliases: []string{"vehicle", "drive", "driving"}, roadClasses: vehicleClasses,
-		modes: []string{"vehicle", "motor_vehicle", "hgv", "truck", "trucks", "lorry"}, lighterModes: []string{"motorcar", "goods"},
-		isVehicle:  true,
-		dimensions: [...]float64{dimensionWeight: 7.5, dimensionAxleLoad: 5, dimensionHeight: 3, dimensionWidth: 2.3, dimensionLength: 8, dimensionAxleCount: 2},
+		modes:        []string{"vehicle", "motor_vehicle", "hgv", "truck", "trucks", "lorry"},
+		lighterModes: []string{"motorcar", "goods"},
+		isVehicle:    true,
+		dimensions: [...]float64{dimensionWeight: 7.5, dimensionAxleLoad: 5, dimensionHeight: 3, dimensionWidth: 2.3,
+			dimensionLength: 8, dimensionAxleCount: 2},
 	},
 	{
 		name: "car", roadClasses: vehicleClasses,
-		modes:      []string{"vehicle", "motor_vehicle", "motorcar"},
-		isVehicle:  true,
-		dimensions: [...]float64{dimensionWeight: 2.5, dimensionAxleLoad: 1.5, dimensionHeight: 2, dimensionWidth: 1.9, dimensionLength: 5, dimensionAxleCount: 2},
+		modes:     []string{"vehicle", "motor_vehicle", "motorcar"},
+		isVehicle: true,
+		dimensions: [...]float64{dimensionWeight: 2.5, dimensionAxleLoad: 1.5, dimensionHeight: 2, dimensionWidth: 1.9,
+			dimensionLength: 5, dimensionAxleCount: 2},
 	},
 	{
 		name: "foot", aliases: []string{"walk", "walking", "pedestrian"},
@@ -53,7 +56,8 @@ var profiles = [graph.ProfileCount]profile{
 
 var (
 	// openBarriers do not stop a vehicle unless an access tag says so.
-	openBarriers = makeSet("no gate lift_gate swing_gate sliding_gate entrance cattle_grid toll_booth border_control checkpoint sally_port arch kerb")
+	openBarriers = makeSet(`no gate lift_gate swing_gate sliding_gate entrance cattle_grid toll_booth border_control
+		checkpoint sally_port arch kerb`)
 	// solidBarriers also stop a person on foot.
 	solidBarriers      = makeSet("yes wall fence hedge retaining_wall city_wall ditch debris")
 	surfaceKeys        = makeSet("4wd_only smoothness surface tracktype")
@@ -89,7 +93,8 @@ func areAllIn(values string, set map[string]bool) bool {
 	return true
 }
 
-// isRoughSurface reports whether any value of a key in surfaceKeys fits no vehicle profile, under any condition or in any lane.
+// isRoughSurface reports whether any value of a key in surfaceKeys fits no vehicle profile, under any condition or in
+// any lane.
 func isRoughSurface(name, values string) bool {
 	if name == "surface" || name == "tracktype" {
 		return containsAny(values, roughSurfaces)
@@ -131,7 +136,8 @@ func getSuitedProfiles(class string) (mask graph.ProfileMask) {
 
 // getRoadAccess returns the directions that the rules among tags leave open. A line with no class suits every profile.
 func getRoadAccess(tags source.Tags, class string) (access graph.Access) {
-	rules, isRough, junction := appendRules(make([]rule, 0, 8), tags), slices.ContainsFunc(tags, excludesVehicles), tags.GetValue("junction")
+	rules, isRough, junction := appendRules(make([]rule, 0, 8), tags), slices.ContainsFunc(tags, excludesVehicles),
+		tags.GetValue("junction")
 	for index := range profiles {
 		p, impliedDirections := &profiles[index], graph.BothDirections
 		if p.isVehicle && (junction == "roundabout" || junction == "circular" || strings.HasPrefix(class, "motorway")) {

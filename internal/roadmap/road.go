@@ -56,7 +56,8 @@ func makeStyle(f *source.Feature, a *assessment, class string) graph.Style {
 	}
 	switch isArea := len(f.Parts) > 0 && f.Parts[0].Kind == source.Polygon || trueValues[a.tags.GetValue("area")]; {
 	case class != "" && isArea: // a square is walked along its outline
-		style.Flags, style.Suits, style.Access = graph.HasClass|graph.IsArea, style.Suits&^vehicleProfiles, style.Access&getOpenAccess(vehicleProfiles)
+		style.Flags, style.Suits, style.Access = graph.HasClass|graph.IsArea, style.Suits&^vehicleProfiles,
+			style.Access&getOpenAccess(vehicleProfiles)
 	case vehicleClasses[class] || class == "ford":
 		style.Flags = graph.HasClass | graph.IsStreet
 	case class != "":
@@ -82,7 +83,8 @@ func (c *checker) addRoad(f *source.Feature, class string) error {
 	if a.marking == markingClosed {
 		return c.addClosure(f, a.tags)
 	}
-	way := graph.Way{Style: makeStyle(f, a, class), ID: uint32(max(id, 0)), Document: uint16(min(c.getCollection(f.Location), math.MaxUint16))}
+	way := graph.Way{Style: makeStyle(f, a, class), ID: uint32(max(id, 0)),
+		Document: uint16(min(c.getCollection(f.Location), math.MaxUint16))}
 	if len(f.Parts) == 0 {
 		c.addRecord(f, a, way)
 		return nil
@@ -114,16 +116,19 @@ func (c *checker) addRoad(f *source.Feature, class string) error {
 	return c.addWays(f, a, way)
 }
 
-// addTentativeRoad prepares for a line without a class to turn out to be no road. isFinal is set if that is already certain.
+// addTentativeRoad prepares for a line without a class to turn out to be no road. isFinal is set if that is already
+// certain.
 func (c *checker) addTentativeRoad(f *source.Feature, a *assessment, way graph.Way) (isFinal bool, err error) {
 	isFinal = c.hasClasses
 	switch {
-	case findHazard(a.tags).Key != "" || a.closingTag.Key != "" && c.answers.judgeTag(a.closingTag) == verdictCloses && isFinal:
+	case findHazard(a.tags).Key != "" || a.closingTag.Key != "" && c.answers.judgeTag(a.closingTag) == verdictCloses &&
+		isFinal:
 		return true, c.addOtherFeature(f)
 	case f.IsOSM:
 		return true, nil
 	case parseTurnKinds(a.tags) != [len(profiles)]turnKind{}: // ogr2ogr omits the roles of a restriction's members
-		c.addDoubt(f, doubt{reach: reachVicinity, tags: c.makeDoubtTags("type", "restriction", causeIncomplete)}, graph.BarrierTolerance)
+		c.addDoubt(f, doubt{reach: reachVicinity, tags: c.makeDoubtTags("type", "restriction", causeIncomplete)},
+			graph.BarrierTolerance)
 		return true, nil
 	case way.ID != 0:
 		c.addRecord(f, a, way)
@@ -141,7 +146,8 @@ func (c *checker) addWays(f *source.Feature, a *assessment, way graph.Way) (err 
 	overlap := doubt{reach: reachOverlap, condition: conditionLooseWay, tags: a.doubts}
 	if way.Access != getOpenAccess(^way.Suits) && len(a.doubts) == 0 && a.marking != markingOpen {
 		overlap.access, overlap.tags = way.Access|getOpenAccess(way.Suits), c.makeDoubtTags(overlapKey, "yes", causeOverlap)
-	} else if c.hasClasses && way.Flags&graph.HasClass == 0 && len(a.doubts) == 0 { // it would open a footway under it to trucks
+	} else if c.hasClasses && way.Flags&graph.HasClass == 0 &&
+		len(a.doubts) == 0 { // it would open a footway under it to trucks
 		overlap.reach, overlap.tags = reachRoad, c.makeDoubtTags(overlapKey, "yes", causeOverlap)
 	}
 	for _, part := range f.Parts {
@@ -183,7 +189,8 @@ func (c *checker) visitStretches(line []geo.Position, visit func([]geo.Position)
 // addRecord keeps what a feature says about the roads with its ID.
 func (c *checker) addRecord(f *source.Feature, a *assessment, way graph.Way) {
 	isRestricted := isClosedByTags(way.Style) || way.Flags&graph.HasClass == 0 && way.Access != graph.FullAccess
-	if !isRestricted && (way.ID == 0 || way.Access == graph.FullAccess && len(a.doubts) == 0) || isMapFeature(f.Tags) && way.ID == 0 {
+	if !isRestricted && (way.ID == 0 || way.Access == graph.FullAccess && len(a.doubts) == 0) ||
+		isMapFeature(f.Tags) && way.ID == 0 {
 		return
 	}
 	added, doubts := record{id: way.ID, access: way.Access, collection: -1, hasGeometry: len(f.Parts) > 0}, c.doubts
@@ -197,7 +204,8 @@ func (c *checker) addRecord(f *source.Feature, a *assessment, way graph.Way) {
 	if len(f.Parts) == 0 && isRestricted {
 		c.addDoubt(f, doubt{access: way.Access, tags: c.makeDoubtTags(geometryKey, "none", causeNoGeometry)}, 0)
 	} else if isRestricted {
-		c.addDoubt(f, doubt{reach: reachOverlap, condition: conditionHasClasses, access: way.Access, tags: c.makeDoubtTags(overlapKey, "yes", causeOverlap)}, 0)
+		c.addDoubt(f, doubt{reach: reachOverlap, condition: conditionHasClasses, access: way.Access,
+			tags: c.makeDoubtTags(overlapKey, "yes", causeOverlap)}, 0)
 	}
 	added.unmatched, c.doubts = c.doubts, nil
 	if !isRestricted {
@@ -253,17 +261,20 @@ func (c *checker) findLooseWays(matcher *graph.Matcher) {
 				}
 			}
 		}
-		if way.Flags&graph.IsTentative != 0 && c.hasClasses || way.ID != 0 && (!isAdded || !mainIDs[way.ID] && !mainIDs[0]) || c.builder.IsExactCopy(d.index) {
+		if way.Flags&graph.IsTentative != 0 && c.hasClasses || way.ID != 0 && (!isAdded || !mainIDs[way.ID] && !mainIDs[0]) ||
+			c.builder.IsExactCopy(d.index) {
 			return
 		}
-		isDetached := matcher.CountSegmentsAt(s.Positions[0]) <= 1 && matcher.CountSegmentsAt(s.Positions[len(s.Positions)-1]) <= 1
+		isDetached := matcher.CountSegmentsAt(s.Positions[0]) <= 1 &&
+			matcher.CountSegmentsAt(s.Positions[len(s.Positions)-1]) <= 1
 		switch {
 		case d.reach == reachRoad:
 			if matcher.CopiesRestrictedRoad(s.Positions) {
 				c.looseWays[d.index] = graph.CopyTolerance
 			}
 		case !isDetached && (!isAdded || !isClosedByTags(way.Style) && d.access != 0):
-		case !isAdded && c.roadCounts[way.Document] >= minMapRoadCount, matcher.FollowsLine(s.Positions, graph.CopyTolerance, true):
+		case !isAdded && c.roadCounts[way.Document] >= minMapRoadCount,
+			matcher.FollowsLine(s.Positions, graph.CopyTolerance, true):
 			// A map has parallel roads, and the rounded copy of one road is no copy of its neighbour.
 			c.looseWays[d.index] = graph.CopyTolerance
 		default:

@@ -31,9 +31,9 @@ type rule struct {
 var (
 	profileModes = makeSet("vehicle motor_vehicle motorcar goods hgv truck trucks lorry foot")
 	// unrelatedQualifiers are other modes of travel, and suffixes that describe a tag.
-	unrelatedQualifiers = makeSet(`agricultural atv bdouble bicycle bus caravan carriage coach disabled emergency forestry hazmat
-		hgv_articulated horse hov minibus mofa moped motorcycle motorhome psv ski snowmobile speed_pedelec taxi tourist_bus trailer tram
-		check_date date description fixme national_network note ref signed source state_network type`)
+	unrelatedQualifiers = makeSet(`agricultural atv bdouble bicycle bus caravan carriage coach disabled emergency forestry
+		hazmat hgv_articulated horse hov minibus mofa moped motorcycle motorhome psv ski snowmobile speed_pedelec taxi
+		tourist_bus trailer tram check_date date description fixme national_network note ref signed source state_network type`)
 	permittedAccess       = makeSet("yes true 1 permissive designated destination delivery official public")
 	geofabrikOnewayValues = map[string]string{"b": "no", "f": "yes", "t": "-1"}
 )
@@ -119,7 +119,8 @@ func (p *profile) getRank(r rule) int {
 	return 2*modeIndex + 3
 }
 
-// visitValues calls visit for each value that may apply to p, with the directions in which no more specific rule overrides it.
+// visitValues calls visit for each value that may apply to p, with the directions in which no more specific rule
+// overrides it.
 func (p *profile) visitValues(rules []rule, visit func(r rule, value string, directions graph.Access)) {
 	for _, r := range rules {
 		rank, directions := p.getRank(r), r.directions

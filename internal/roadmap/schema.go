@@ -54,45 +54,54 @@ var (
 	falseValues = makeSet("false no n f 0 0.0 não nao non nein")
 
 	// The words in these sets are normalized by normalizeWord.
-	floodWords = makeSet(`flood floods flooded flooding floodwater floodwaters floodarea floodedarea floodextent floodedroad
-		roadflooded inundated inundation submerged inundado inundada inundação inundación alagado alagada inondé inondée
-		inonde inondee inondation überflutet banjir`)
+	floodWords = makeSet(`flood floods flooded flooding floodwater floodwaters floodarea floodedarea floodextent
+		floodedroad roadflooded inundated inundation submerged inundado inundada inundação inundación alagado alagada inondé
+		inondée inonde inondee inondation überflutet banjir`)
 	closureWords = makeSet("closed blocked impassable unpassable notpassable roadclosed washedout underwater")
 	dryWords     = makeSet("dry notflooded nonflooded unflooded noflood noflooding")
-	openStatuses = makeSet(`open reopened clear cleared passable ok normal excellent good fair average poor operational functional
-		active existing inuse complete completed repaired yes true paved unpaved official aberta aberto abierta abierto ouvert ouverte`)
+	openStatuses = makeSet(`open reopened clear cleared passable ok normal excellent good fair average poor operational
+		functional active existing inuse complete completed repaired yes true paved unpaved official aberta aberto abierta
+		abierto ouvert ouverte`)
 
-	usabilityKeys = makeSet("open accessible usable drivable driveable motorable transitable transitavel transitável praticable")
-	statusKeys    = makeSet("state status condition estado etat état situacao situação passability practicability trafficability")
-	warningKeys   = makeSet(`alert avoid caution closure closures collapsed damage damaged danger debris destroyed hazard hazards incident
-		landslide mined minefield obstacle obstacles obstruction problem roadblock warning washout`)
-	noteKeys = makeSet("comment comments desc description fixme info label message note notes observation observations remark remarks report reports text todo")
+	usabilityKeys = makeSet(`open accessible usable drivable driveable motorable transitable transitavel transitável
+		praticable`)
+	statusKeys = makeSet(`state status condition estado etat état situacao situação passability practicability
+		trafficability`)
+	warningKeys = makeSet(`alert avoid caution closure closures collapsed damage damaged danger debris destroyed hazard
+		hazards incident landslide mined minefield obstacle obstacles obstruction problem roadblock warning washout`)
+	noteKeys = makeSet(`comment comments desc description fixme info label message note notes observation observations
+		remark remarks report reports text todo`)
 	// conditionKeys are the first parts of the keys that isUnusable interprets.
-	conditionKeys = makeSet(`abandoned barrier bridge construction demolished destroyed disused dry_weather_only ford highway ice_road locked
-		opening_hours proposed razed removed route ruined ruins seasonal tidal winter_road`)
+	conditionKeys = makeSet(`abandoned barrier bridge construction demolished destroyed disused dry_weather_only ford
+		highway ice_road locked opening_hours proposed razed removed route ruined ruins seasonal tidal winter_road`)
 	// referenceKeys are the first parts of keys whose values are identifiers and the names of other things.
-	referenceKeys = makeSet(`addr alt_name attribution bridge_name check_date cladr created_by destination exit_to gnis ibge import int_name int_ref
-		is_in loc_name massgis nat_name nat_ref ncn_ref nhd odbl official_name old_name old_ref old_ref_legislative operator osm rcn_ref reg_name reg_ref short_name
-		sorting_name source tiger tmc user website wikidata wikimedia wikimedia_commons wikipedia`)
+	referenceKeys = makeSet(`addr alt_name attribution bridge_name check_date cladr created_by destination exit_to gnis
+		ibge import int_name int_ref is_in loc_name massgis nat_name nat_ref ncn_ref nhd odbl official_name old_name old_ref
+		old_ref_legislative operator osm rcn_ref reg_name reg_ref short_name sorting_name source tiger tmc user website
+		wikidata wikimedia wikimedia_commons wikipedia`)
 	// unrelatedKeys are the first parts of keys that restrict no profile, whatever note or condition follows.
-	unrelatedKeys = makeSet(`busway change class cycleway fee footway lanes lit maxspeed mtb overtaking parking piste placement railway ramp
-		shoulder sidewalk toll turn wheelchair whitewater zone`)
-	// neutralKeys are the first parts of OpenStreetMap's other keys of roads that restrict no profile, or that the profiles interpret.
-	neutralKeys = makeSet(`4wd_only abutters admin_level amenity area bench bicycle_road bin boat boundary building capacity colour conveying
-		covered crossing crossing_ref cutting cycle_network cyclestreet delivery designation dog dogs driveway dual_carriageway ele electrified
-		elevator embankment embedded_rails end_date escalator escalator_dir exit expressway fclass frequency gauge golf handrail harbour heritage hiking historic
-		history incline indoor informal inline_skates junction kerb lane lane_markings lcn leisure level living_street man_made material
-		minspeed motorboat motorroad ncn network nhs noexit noname noref passing_places path postal_code priority priority_road
-		public_transport rcn sac_scale segregated service shelter smoothness sport start_date step_count steps street surface surface_material
-		survey tactile_paving tourism tracks tracktype traffic_calming traffic_signals trail_visibility tree_lined trolley_wire tunnel
-		usage voltage waterway width`)
+	unrelatedKeys = makeSet(`busway change class cycleway fee footway lanes lit maxspeed mtb overtaking parking piste
+		placement railway ramp shoulder sidewalk toll turn wheelchair whitewater zone`)
+	// neutralKeys are the first parts of OpenStreetMap's other keys of roads that restrict no profile, or that the
+	// profiles interpret.
+	neutralKeys = makeSet(`4wd_only abutters admin_level amenity area bench bicycle_road bin boat boundary building
+		capacity colour conveying covered crossing crossing_ref cutting cycle_network cyclestreet delivery designation dog
+		dogs driveway dual_carriageway ele electrified elevator embankment embedded_rails end_date escalator escalator_dir
+		exit expressway fclass frequency gauge golf handrail harbour heritage hiking historic history incline indoor informal
+		inline_skates junction kerb lane lane_markings lcn leisure level living_street man_made material minspeed motorboat
+		motorroad ncn network nhs noexit noname noref passing_places path postal_code priority priority_road public_transport
+		rcn sac_scale segregated service shelter smoothness sport start_date step_count steps street surface surface_material
+		survey tactile_paving tourism tracks tracktype traffic_calming traffic_signals trail_visibility tree_lined
+		trolley_wire tunnel usage voltage waterway width`)
 	// neutralWords make up the keys of identifiers, places, dates, sizes and styles that GIS tools add, such as "adm2_pcode".
-	neutralWords = makeSet(`adm admin at by changeset city code color country county created date distance district en fid fill from geom
-		geometry gid global globalid id ids index key km kph len leng length m map marker meta name nm number objectid opacity order osm osmid
-		pcode province ref region reversed road route shape sheet size source speed street stroke symbol tile time timestamp to travel u uid
-		updated url user uuid v version ward width z`)
-	riskStems    = []string{"prone", "plain", "risk", "floodli", "floodgate", "floodwall", "floodmark", "histor", "floodway", "hazard_type", "protector"}
-	suspectStems = []string{"flood", "flod", "inund", "inond", "submerg", "passab", "damag", "destroy", "collaps", "hazard", "obstacle"}
+	neutralWords = makeSet(`adm admin at by changeset city code color country county created date distance district en fid
+		fill from geom geometry gid global globalid id ids index key km kph len leng length m map marker meta name nm number
+		objectid opacity order osm osmid pcode province ref region reversed road route shape sheet size source speed street
+		stroke symbol tile time timestamp to travel u uid updated url user uuid v version ward width z`)
+	riskStems = []string{"prone", "plain", "risk", "floodli", "floodgate", "floodwall", "floodmark", "histor", "floodway",
+		"hazard_type", "protector"}
+	suspectStems = []string{"flood", "flod", "inund", "inond", "submerg", "passab", "damag", "destroy", "collaps", "hazard",
+		"obstacle"}
 	measureStems = []string{"water", "depth", "clos", "block"}
 )
 
@@ -183,11 +192,14 @@ func classifyKey(key string) keyKind {
 		return keyNote
 	case containsAny(key, riskStems) && !strings.Contains(key, "complain"):
 		return keyRisk
-	case conditionKeys[prefix] && (prefix != "bridge" && prefix != "highway" || suffix == "" || !isRule && !statusKeys[lastWord] && !warningKeys[lastWord]):
+	case conditionKeys[prefix] && (prefix != "bridge" && prefix != "highway" || suffix == "" ||
+		!isRule && !statusKeys[lastWord] && !warningKeys[lastWord]):
 		return keyCondition
-	case statusKeys[lastWord] || strings.HasSuffix(word, "status") || strings.HasSuffix(word, "state") || strings.HasSuffix(word, "condition"):
+	case statusKeys[lastWord] || strings.HasSuffix(word, "status") || strings.HasSuffix(word, "state") ||
+		strings.HasSuffix(word, "condition"):
 		return keyStatus
-	case warningKeys[word] || warningKeys[prefix] && !hasWord(suffix, unrelatedQualifiers, unrelatedKeys) && suffix != "animal" || suffix != "" && warningKeys[lastWord]:
+	case warningKeys[word] || warningKeys[prefix] && !hasWord(suffix, unrelatedQualifiers, unrelatedKeys) &&
+		suffix != "animal" || suffix != "" && warningKeys[lastWord]:
 		return keyWarning
 	case isRule || isRuleFamily:
 		return keyRule
@@ -197,7 +209,8 @@ func classifyKey(key string) keyKind {
 		return keySign
 	case containsAny(key, suspectStems) && !warningKeys[prefix]:
 		return keySuspect
-	case neutralKeys[prefix], unrelatedKeys[prefix], unrelatedQualifiers[prefix], warningKeys[prefix], key == "osm_type", hasOnlyWords(key, neutralWords):
+	case neutralKeys[prefix], unrelatedKeys[prefix], unrelatedQualifiers[prefix], warningKeys[prefix], key == "osm_type",
+		hasOnlyWords(key, neutralWords):
 		return keyNeutral
 	case suffix != "" && !containsAny(suffix, measureStems) && !isRuleSuffix:
 		return keyForeign
@@ -213,16 +226,18 @@ var (
 		healthcare historic indoor landcover landuse leisure man_made military natural office piste power
 		public_transport railway seamark shop sport telecom tourism waterway`)
 	// siteKeys identify features whose own state says nothing about a road.
-	siteKeys = makeSet(`addr amenity boundary building craft emergency entrance healthcare historic indoor leisure office public_transport
-		shop sport tourism whitewater`)
+	siteKeys = makeSet(`addr amenity boundary building craft emergency entrance healthcare historic indoor leisure office
+		public_transport shop sport tourism whitewater`)
 	// detailKeys are the first parts of other keys that only OpenStreetMap has.
-	detailKeys = makeSet(`advertising bus created_by crossing crossing_ref cycleway elevator golf harbour health_facility is_in junction kerb maxspeed
-		milestone mooring opening_hours public_transportation xmas
-		mountain_pass noexit parking pipeline playground roof tactile_paving tmc traffic_calming traffic_sign traffic_signals wheelchair
-		wikidata wikipedia abandoned demolished disused razed removed`)
-	roadNodeKinds = makeSet(`bus_stop crossing elevator emergency_access_point give_way milestone mini_roundabout motorway_junction
-		passing_place speed_camera stop street_lamp traffic_mirror traffic_signals turning_circle turning_loop`)
-	placeKinds = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island islet square")
+	detailKeys = makeSet(`advertising bus created_by crossing crossing_ref cycleway elevator golf harbour health_facility
+		is_in junction kerb maxspeed milestone mooring opening_hours public_transportation xmas mountain_pass noexit parking
+		pipeline playground roof tactile_paving tmc traffic_calming traffic_sign traffic_signals wheelchair wikidata wikipedia
+		abandoned demolished disused razed removed`)
+	roadNodeKinds = makeSet(`bus_stop crossing elevator emergency_access_point give_way milestone mini_roundabout
+		motorway_junction passing_place speed_camera stop street_lamp traffic_mirror traffic_signals turning_circle
+		turning_loop`)
+	placeKinds = makeSet(`city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island
+		islet square`)
 	// plainKeys are the keys of a line that was drawn by hand rather than exported.
 	plainKeys = makeSet("id fid oneway fill fill-opacity stroke stroke-width stroke-opacity")
 )
@@ -247,10 +262,12 @@ func isFormerRoad(tags source.Tags) bool {
 // isMapFeature reports whether tags are those of something that a map shows, and not of a mark that a crew has added.
 func isMapFeature(tags source.Tags) bool {
 	return tags.GetOSMID() > 0 || hasKeyIn(tags, featureKeys) || hasKeyIn(tags, siteKeys) || isFormerRoad(tags) ||
-		placeKinds[tags.GetValue("place")] || roadNodeKinds[tags.GetRoadClass()] || tags.GetValue("type") == "route" || tags.GetValue("created_by") != ""
+		placeKinds[tags.GetValue("place")] || roadNodeKinds[tags.GetRoadClass()] || tags.GetValue("type") == "route" ||
+		tags.GetValue("created_by") != ""
 }
 
 // isMapDetail reports whether tags may be those of a minor feature of a map that was exported without IDs.
 func isMapDetail(tags source.Tags) bool {
-	return hasKeyIn(tags, detailKeys) || tags.GetValue("area") == "yes" || len(tags) == 1 && (tags[0].Key == "source" || tags[0].Key == "ele" || tags[0].Key == "fixme")
+	return hasKeyIn(tags, detailKeys) || tags.GetValue("area") == "yes" ||
+		len(tags) == 1 && (tags[0].Key == "source" || tags[0].Key == "ele" || tags[0].Key == "fixme")
 }

@@ -38,7 +38,9 @@ func parseTurnKinds(tags source.Tags) (kinds [len(profiles)]turnKind) {
 	exceptions := strings.Split(tags.GetValue("except"), ";")
 	for index := range profiles {
 		p := &profiles[index]
-		if slices.ContainsFunc(exceptions, func(mode string) bool { return slices.Contains(p.modes, strings.TrimSpace(mode)) }) {
+		if slices.ContainsFunc(exceptions, func(mode string) bool {
+			return slices.Contains(p.modes, strings.TrimSpace(mode))
+		}) {
 			continue
 		}
 		p.visitValues(rules, func(_ rule, value string, _ graph.Access) {
@@ -110,7 +112,8 @@ func (c *checker) addRestriction(f *source.Feature, kinds [len(profiles)]turnKin
 	}
 	for _, p := range members.viaNodes {
 		if !hasRole["from"] {
-			c.builder.Barriers = append(c.builder.Barriers, graph.Barrier{Position: p, Profiles: template.ForbiddenTo | template.MandatoryFor})
+			c.builder.Barriers = append(c.builder.Barriers,
+				graph.Barrier{Position: p, Profiles: template.ForbiddenTo | template.MandatoryFor})
 		}
 	}
 	for _, from := range members.from {
@@ -195,7 +198,9 @@ func chainWays(start geo.Position, ways []memberWay) []geo.Position {
 	chain := []geo.Position{start}
 	for ways = slices.Clone(ways); len(ways) > 0; {
 		end := chain[len(chain)-1]
-		index := slices.IndexFunc(ways, func(way memberWay) bool { return way.line[0] == end || way.line[len(way.line)-1] == end })
+		index := slices.IndexFunc(ways, func(way memberWay) bool {
+			return way.line[0] == end || way.line[len(way.line)-1] == end
+		})
 		if index < 0 || len(chain) > maxViaPositionCount {
 			return nil
 		}

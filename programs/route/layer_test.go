@@ -33,9 +33,11 @@ var closuresRole = roadmap.Options{Role: roadmap.RoleClosures}
 
 func TestEveryGeometryOfAClosureLayerBlocks(t *testing.T) {
 	roads := compileLayer(t, encodeCollection(directRoad, detourRoad), roadmap.Options{})
-	for _, properties := range []string{"", `"flooded":false`, `"blocked":false`, `"highway":"primary"`, `"role":"start"`, `"flooded":"partly","x":[{"y":1}]`} {
+	for _, properties := range []string{"", `"flooded":false`, `"blocked":false`, `"highway":"primary"`, `"role":"start"`,
+		`"flooded":"partly","x":[{"y":1}]`} {
 		for geometryType, coordinates := range map[string]string{
-			"Point": "[0.002,0]", "LineString": "[[0.002,-0.001],[0.002,0.001]]", "Polygon": "[" + encodeBox(0.001, -0.001, 0.003, 0.001) + "]",
+			"Point": "[0.002,0]", "LineString": "[[0.002,-0.001],[0.002,0.001]]",
+			"Polygon": "[" + encodeBox(0.001, -0.001, 0.003, 0.001) + "]",
 		} {
 			closures := compileLayer(t, encodeCollection(encodeFeature(geometryType, coordinates, properties)), closuresRole)
 			expectSteps(t, geometryType+properties, slices.Concat(roads, closures, encodeRequest(west, east)), detourSteps)
@@ -47,18 +49,22 @@ func TestEveryGeometryOfAClosureLayerBlocks(t *testing.T) {
 
 func TestLayersCombineInEveryFormAndOrder(t *testing.T) {
 	restricted := `<osm><node id="1" lon="0" lat="0"/><node id="2" lon="0.001" lat="0"/><node id="3" lon="0.003" lat="0"/><node id="4" lon="0.004" lat="0"/>` +
-		encodeWay(1, 1, 2) + encodeWay(2, 2, 3) + encodeWay(3, 3, 4) + encodeRestriction("from:way:1 via:way:2 to:way:3", "restriction=no_straight_on") + "</osm>"
+		encodeWay(1, 1, 2) + encodeWay(2, 2, 3) + encodeWay(3, 3, 4) + encodeRestriction("from:way:1 via:way:2 to:way:3",
+		"restriction=no_straight_on") + "</osm>"
 	bridge := encodeFeature("LineString", "[[0.002,-0.001],[0.002,0],[0.002,0.002]]", `"highway":"primary","bridge":"yes"`)
 	for name, test := range map[string]struct {
 		first, second string
 		expectedSteps float64
 	}{
-		"two tiles":         {encodeCopy(0, `"highway":"primary"`), detourRoad, directSteps},
-		"closed copy":       {directRoad + detourRoad, encodeFeature("LineString", "[[0.002,0],[0,0]]", `"highway":"residential","access":"no"`), detourSteps},
-		"turn restriction":  {restricted, detourRoad, detourSteps},
-		"barrier in a tile": {encodeCollection(encodeFeature("Point", "[0.002,0]", `"barrier":"bollard"`), directRoad), detourRoad, detourSteps},
-		"layer of barriers": {directRoad + detourRoad, encodeFeature("Point", "[0.002,0]", `"@id":"node/7","barrier":"bollard"`), detourSteps},
-		"marked flood":      {directRoad + detourRoad, encodeFlood("Point", "[0.002,0]"), detourSteps},
+		"two tiles": {encodeCopy(0, `"highway":"primary"`), detourRoad, directSteps},
+		"closed copy": {directRoad + detourRoad,
+			encodeFeature("LineString", "[[0.002,0],[0,0]]", `"highway":"residential","access":"no"`), detourSteps},
+		"turn restriction": {restricted, detourRoad, detourSteps},
+		"barrier in a tile": {encodeCollection(encodeFeature("Point", "[0.002,0]", `"barrier":"bollard"`), directRoad),
+			detourRoad, detourSteps},
+		"layer of barriers": {directRoad + detourRoad,
+			encodeFeature("Point", "[0.002,0]", `"@id":"node/7","barrier":"bollard"`), detourSteps},
+		"marked flood": {directRoad + detourRoad, encodeFlood("Point", "[0.002,0]"), detourSteps},
 		"bridge over a road": {
 			encodeFeature("LineString", "[[0,0],[0.002,0],[0.003,0]]", `"highway":"primary"`) + bridge,
 			encodeFeature("LineString", "[[0.002,-0.001],[0.004,-0.001],[0.004,0]]", `"highway":"primary"`), noRoute,
@@ -74,14 +80,16 @@ func TestLayersCombineInEveryFormAndOrder(t *testing.T) {
 }
 
 func TestClosuresFollowAMapInUTF16(t *testing.T) {
-	text := "\ufeff" + string(encodeRequest(west, east, strings.Replace(directRoad, `"highway"`, `"name":"Rua 🌊","highway"`, 1), detourRoad)) + "\r\n"
+	text := "\ufeff" + string(encodeRequest(west, east,
+		strings.Replace(directRoad, `"highway"`, `"name":"Rua 🌊","highway"`, 1), detourRoad)) + "\r\n"
 	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
 		var input []byte
 		for _, unit := range utf16.Encode([]rune(text)) {
 			input = order.AppendUint16(input, unit)
 		}
 		expectSteps(t, order.String(), input, directSteps)
-		expectSteps(t, order.String()+" with closures", append(input, compileLayer(t, encodeFlood("Point", "[0.002,0]"), closuresRole)...), detourSteps)
+		expectSteps(t, order.String()+" with closures",
+			append(input, compileLayer(t, encodeFlood("Point", "[0.002,0]"), closuresRole)...), detourSteps)
 	}
 }
 
@@ -95,7 +103,8 @@ func TestAnswersSettleAColumn(t *testing.T) {
 		{depths, `"water_cm":0`, roadmap.Options{Closes: []string{"water_cm=120"}}, detourSteps},
 		{depths, `"water_cm":10`, roadmap.Options{Closes: []string{"Water_CM>30"}}, detourSteps},
 		{depths, `"water_cm":200`, roadmap.Options{Closes: []string{"water_cm>120"}}, directSteps},
-		{depths, `"water_cm":10`, roadmap.Options{Closes: []string{"water_cm=120.0"}, Ignore: []string{"water_cm"}}, detourSteps},
+		{depths, `"water_cm":10`, roadmap.Options{Closes: []string{"water_cm=120.0"}, Ignore: []string{"water_cm"}},
+			detourSteps},
 		{depths, `"water_cm":10`, roadmap.Options{Ignore: []string{"water_cm"}}, directSteps},
 		{`"is_passabl":"no"`, `"is_passabl":true`, roadmap.Options{Closes: []string{"is_passabl=false"}}, detourSteps},
 		{`"cut":"2027-01-09"`, `"lanes":2`, roadmap.Options{Closes: []string{"cut=*"}}, detourSteps},
@@ -119,16 +128,21 @@ func TestAnswersSettleAColumn(t *testing.T) {
 		}
 	}
 	// Naming one depth says nothing about another.
-	_, err := mapfile.Compile(encodeAnnotatedMap(depths, 3, `"water_cm":80`), roadmap.Options{Closes: []string{"water_cm=120"}})
-	if questions, _ := errors.AsType[*roadmap.QuestionError](err); questions == nil || fmt.Sprint(questions.Questions[0].Values, questions.Questions[0].FeatureCount) != "[80] 3" {
+	_, err := mapfile.Compile(encodeAnnotatedMap(depths, 3, `"water_cm":80`),
+		roadmap.Options{Closes: []string{"water_cm=120"}})
+	if questions, _ := errors.AsType[*roadmap.QuestionError](err); questions == nil ||
+		fmt.Sprint(questions.Questions[0].Values, questions.Questions[0].FeatureCount) != "[80] 3" {
 		t.Errorf("a column with another depth gave %v; expected a question about the 3 roads with 80", err)
 	}
 }
 
 func TestErrorsNameTheRoadAndTheClosure(t *testing.T) {
-	roads := compileLayer(t, encodeFeature("LineString", "[[34.7,-19.6],[34.71,-19.6]]", `"highway":"primary","name":"Low Road"`)+
-		encodeFeature("LineString", "[[34.71,-19.6],[34.71,-19.602]]", `"highway":"service","access":"private","name":"Mill Lane"`), roadmap.Options{})
-	closures := compileLayer(t, encodeFeature("Point", "[34.705,-19.6]", `"name":"Culvert"`), roadmap.Options{Role: roadmap.RoleClosures, Label: "floods"})
+	roads := compileLayer(t, encodeFeature("LineString", "[[34.7,-19.6],[34.71,-19.6]]",
+		`"highway":"primary","name":"Low Road"`)+
+		encodeFeature("LineString", "[[34.71,-19.6],[34.71,-19.602]]",
+			`"highway":"service","access":"private","name":"Mill Lane"`), roadmap.Options{})
+	closures := compileLayer(t, encodeFeature("Point", "[34.705,-19.6]", `"name":"Culvert"`),
+		roadmap.Options{Role: roadmap.RoleClosures, Label: "floods"})
 	for end, expected := range map[string]string{
 		"-19.6,34.71":   `is closed on "Low Road" near -19.6,34.705 (floods "Culvert"), and no detour is open`,
 		"-19.6,34.705":  `the end at -19.6,34.705 is flooded or blocked, or a closure lies between it and the nearest road (floods "Culvert")`,
@@ -153,7 +167,8 @@ func TestOutputNamesTheVersionOfTheClosures(t *testing.T) {
 func TestLargestInputFitsBesideTheModule(t *testing.T) {
 	module, err := programs.Load("route")
 	if err != nil || len(module)+roadmap.MaxInputSize > model.MaxPayloadSize {
-		t.Errorf("the module has %d bytes, with %v; expected at most %d", len(module), err, model.MaxPayloadSize-roadmap.MaxInputSize)
+		t.Errorf("the module has %d bytes, with %v; expected at most %d", len(module), err,
+			model.MaxPayloadSize-roadmap.MaxInputSize)
 	}
 }
 
@@ -170,7 +185,8 @@ func makeDistrict(side int) (roads []byte, corner point) {
 			}
 			line[step][index%2], line[step][1-index%2] = float64(step)*spacing/3, across
 		}
-		roads = append(roads, encodeFeature("LineString", encodePoints(line...), fmt.Sprintf(`"highway":"residential","name":"Street %d"`, index))...)
+		roads = append(roads, encodeFeature("LineString", encodePoints(line...),
+			fmt.Sprintf(`"highway":"residential","name":"Street %d"`, index))...)
 	}
 	return roads, point{float64(side-1) * spacing, float64(side-1) * spacing}
 }
@@ -190,7 +206,8 @@ func TestLargestLayersFitAJob(t *testing.T) {
 		ring[index] = point{corner[0]/2 + radius*cos, corner[0]/2 + radius*sin}
 	}
 	lake := compileLayer(t, encodeFeature("Polygon", "["+encodePoints(ring...)+"]", ""), closuresRole)
-	properties, path := decodeRoute(t, guesttest.RequireOutput(t, slices.Concat(layer.Content, lake, lake, encodeRequest(west, corner))))
+	properties, path := decodeRoute(t, guesttest.RequireOutput(t,
+		slices.Concat(layer.Content, lake, lake, encodeRequest(west, corner))))
 	straightLength := 2 * measureArc(west, point{corner[0], 0})
 	if properties.Distance < straightLength || properties.Distance > 1.01*straightLength ||
 		slices.ContainsFunc(path, func(p point) bool { return math.Hypot(p[0]-corner[0]/2, p[1]-corner[0]/2) < corner[0]/4 }) {

@@ -51,16 +51,10 @@ func planRoute(input io.Reader, output io.Writer, closuresVersion string, argume
 	}
 	runtime.GC() // lets the search reuse the memory of the check
 	p := newPlanner(m, r.profileIndex, r.stops)
-	start, end := &p.stops[0], &p.stops[1]
-	err = cmp.Or(p.checkStop(start), p.checkStop(end))
-	if err != nil {
-		return err
+	if r.tableRows != nil {
+		return p.writeTable(output, r.tableRows)
 	}
-	path, isFound := p.findPath(start.node, end.node)
-	if !isFound {
-		return p.explainFailure(start, end)
-	}
-	route, err := p.makeLeg(start, end, path)
+	route, err := p.planLegs()
 	if err != nil {
 		return err
 	}

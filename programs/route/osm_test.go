@@ -38,29 +38,36 @@ func expectExtractSteps(t *testing.T, name string, extract []byte, expectedSteps
 
 func TestTagsOfAnExtractNeedNoAnswer(t *testing.T) {
 	for tags, expectedSteps := range map[string]float64{
-		"fixme=*": directSteps, "note=surveyed by the school": directSteps, "omkum:code=31420": directSteps, "doggiedoo=yes": directSteps,
-		"traffic_sign=DE:240": directSteps, "flood_prone=yes": directSteps, "parking:condition:both=free": directSteps, "water_cm=0": directSteps,
-		"water_cm=120": detourSteps, "is_passabl=no": detourSteps, "road_close=yes": detourSteps, "flooded=partly": detourSteps, "status=cut": detourSteps,
+		"fixme=*": directSteps, "note=surveyed by the school": directSteps, "omkum:code=31420": directSteps,
+		"doggiedoo=yes":       directSteps,
+		"traffic_sign=DE:240": directSteps, "flood_prone=yes": directSteps, "parking:condition:both=free": directSteps,
+		"water_cm=0":   directSteps,
+		"water_cm=120": detourSteps, "is_passabl=no": detourSteps, "road_close=yes": detourSteps, "flooded=partly": detourSteps,
+		"status=cut":                   detourSteps,
 		"note=bridge closed until May": detourSteps, "note=often flooded": detourSteps, "obstacle=fallen_tree": detourSteps,
 		"opening_hours=Mo-Fr 08:00-16:00": detourSteps, "ford:seasonal=wet_season": detourSteps,
 	} {
 		expectExtractSteps(t, "way with "+tags, encodeOSM(encodeOSMTags(tags), "", ""), expectedSteps)
 		expectExtractSteps(t, "gate with "+tags, encodeOSM("", encodeOSMTags("barrier=gate,"+tags), ""), expectedSteps)
 	}
-	for _, tags := range []string{"amenity=cafe,opening_hours=Mo-Fr 08:00-16:00", "shop=bakery,note=closed", "emergency=fire_hydrant,water_source=main"} {
+	for _, tags := range []string{"amenity=cafe,opening_hours=Mo-Fr 08:00-16:00", "shop=bakery,note=closed",
+		"emergency=fire_hydrant,water_source=main"} {
 		expectExtractSteps(t, tags, encodeOSM("", encodeOSMTags(tags), ""), directSteps)
 	}
 }
 
 func TestRouteRepeatsWhatAnExtractSaysOfItsRoads(t *testing.T) {
-	input := append(encodeOSM(encodeOSMTags("fixme=Narrow &amp; steep,hali=mbaya,name=Low Road"), "", ""), encodeRequest(west, east)...)
-	if output, expected := guesttest.RequireOutput(t, input), `"road_notes":"narrow & steep | hali=mbaya"`; !strings.Contains(string(output), expected) {
+	input := append(encodeOSM(encodeOSMTags("fixme=Narrow &amp; steep,hali=mbaya,name=Low Road"), "", ""),
+		encodeRequest(west, east)...)
+	if output, expected := guesttest.RequireOutput(t, input),
+		`"road_notes":"narrow & steep | hali=mbaya"`; !strings.Contains(string(output), expected) {
 		t.Errorf("the output %s lacks %s", output, expected)
 	}
 }
 
 func TestEditedWayIsAskedAbout(t *testing.T) {
-	extract := strings.Replace(string(encodeOSM(encodeOSMTags("hali=mbaya"), "", "")), `<way id="10"`, `<way id="10" action="modify"`, 1)
+	extract := strings.Replace(string(encodeOSM(encodeOSMTags("hali=mbaya"), "", "")), `<way id="10"`,
+		`<way id="10" action="modify"`, 1)
 	expectQuestion(t, append(encodeRequest(west, east), extract...), "hali")
 }
 
@@ -73,7 +80,8 @@ func TestHazardRelation(t *testing.T) {
 			ring, secondWay, encodeOSMTags("type=multipolygon,"+tags)))
 	}
 	for tags, expectedSteps := range map[string]float64{
-		"hazard=minefield": detourSteps, "natural=landslide": detourSteps, "flooded=yes": detourSteps, "landuse=farmland": directSteps,
+		"hazard=minefield": detourSteps, "natural=landslide": detourSteps, "flooded=yes": detourSteps,
+		"landuse=farmland": directSteps,
 	} {
 		expectExtractSteps(t, tags, encodeExtract(tags, 31), expectedSteps)
 	}

@@ -16,7 +16,8 @@ func formatDistance(metres float64) string {
 	return strconv.FormatFloat(math.Round(metres*10)/10, 'f', -1, 64)
 }
 
-// formatTextMember returns a JSON member with its leading comma, or nothing if text is empty. Control characters become spaces.
+// formatTextMember returns a JSON member with its leading comma, or nothing if text is empty. Control characters
+// become spaces.
 func formatTextMember(name, text string) []byte {
 	if text == "" {
 		return nil
@@ -25,13 +26,23 @@ func formatTextMember(name, text string) []byte {
 	return roadmap.AppendJSONString([]byte(`,"`+name+`":`), strings.Join(words, " "))
 }
 
-func (p *planner) writeRoute(output io.Writer, route leg, closuresVersion string) error {
+func (p *planner) writeRoute(output io.Writer, result route, closuresVersion string) error {
+	distance, legDistances := 0.0, make([]string, len(result.legDistances))
+	for index, legDistance := range result.legDistances {
+		distance, legDistances[index] = distance+legDistance, formatDistance(legDistance)
+	}
+	members := append(formatTextMember("road_notes", strings.Join(result.notes, " | ")),
+		formatTextMember("closures_version", closuresVersion)...)
+	if len(legDistances) > 1 {
+		members = append(members, `,"leg_distances_m":[`+strings.Join(legDistances, ",")+"]"...)
+	}
 	writer := bufio.NewWriter(output) // Flush reports the first error of any write.
 	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,`+
-		`"flooded_segment_count":%d,"profile":%q%s%s},"geometry":`,
-		formatDistance(route.distance), formatDistance(route.from.offset), formatDistance(route.to.offset), p.floodedSegmentCount,
-		roadmap.GetProfileName(p.profileIndex), formatTextMember("road_notes", route.notes), formatTextMember("closures_version", closuresVersion))
-	writeLines(writer, route.lines)
+		`"flooded_segment_count":%d,"profile":%q%s},"geometry":`,
+		formatDistance(distance), formatDistance(p.stops[0].offset), formatDistance(p.stops[len(p.stops)-1].offset),
+		p.floodedSegmentCount,
+		roadmap.GetProfileName(p.profileIndex), members)
+	writeLines(writer, result.lines)
 	_, _ = writer.WriteString("}]}\n")
 	return writer.Flush()
 }

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"strings"
 
 	"cepheid.example/ceres/internal/roadmap"
 	"cepheid.example/ceres/internal/roadmap/geo"
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	// maxNoteCount bounds the notes of one leg.
+	// maxNoteCount bounds the notes of a route.
 	maxNoteCount = 50
 	// largeClosureSize is the number of bytes from which closures leave garbage that matters.
 	largeClosureSize = 30 << 10
@@ -30,7 +29,8 @@ type planner struct {
 
 func newPlanner(m *roadmap.Map, profileIndex int, stops []stop) *planner {
 	p := &planner{roadMap: m, stops: stops, search: search{
-		graph: m.Graph, profileIndex: profileIndex, access: graph.GetProfileAccess(profileIndex), mapNodeCount: int32(len(m.Graph.Positions)),
+		graph: m.Graph, profileIndex: profileIndex, access: graph.GetProfileAccess(profileIndex),
+		mapNodeCount: int32(len(m.Graph.Positions)),
 	}}
 	for index := range p.stops {
 		p.snapStop(&p.stops[index])
@@ -60,7 +60,8 @@ func (p *planner) hasOpenRoad() bool {
 
 // explainFailure names the first closed road of the route that there would be without closures.
 func (p *planner) explainFailure(from, to *stop) error {
-	failure := fmt.Errorf("%w from %s to %s for the profile %q", errNoRoute, from.title, to.title, roadmap.GetProfileName(p.profileIndex))
+	failure := fmt.Errorf("%w from %s to %s for the profile %q", errNoRoute, from.title, to.title,
+		roadmap.GetProfileName(p.profileIndex))
 	blocked := p.blocked
 	p.blocked = make([]graph.SegmentMask, len(blocked))
 	path, _ := p.findPath(from.node, to.node)
@@ -75,35 +76,51 @@ func (p *planner) explainFailure(from, to *stop) error {
 	return fmt.Errorf("%w; closed roads, limits and turn restrictions apply, and roads connect only where they share a position", failure)
 }
 
-// leg is the route between two stops.
-type leg struct {
-	from, to *stop
+// route leads through all stops.
+type route struct {
 	// lines has more than one line only if the route crosses the antimeridian.
-	lines    [][]geo.Position
-	distance float64
-	notes    string
+	lines        [][]geo.Position
+	legDistances []float64
+	notes        []string
 }
 
-// makeLeg returns an error if path meets an open question of a map that came as text.
-func (p *planner) makeLeg(from, to *stop, path []graph.Arc) (leg, error) {
-	positions := p.graph.GetPathPositions(path)
-	if len(path) == 0 {
-		positions = append(positions, from.onRoad)
-	}
-	var notes []string
-	for _, arc := range path {
-		if _, note := p.graph.GetText(arc.GetEdge()); note != "" && len(notes) < maxNoteCount && !slices.Contains(notes, note) {
-			notes = append(notes, note)
+// planLegs joins the shortest routes between consecutive stops. A vehicle may turn round at a stop.
+func (p *planner) planLegs() (result route, err error) {
+	var connectors [][]geo.Position
+	for index := range p.stops {
+		s := &p.stops[index]
+		if err = p.checkStop(s); err != nil {
+			return result, err
 		}
+		connectors = append(connectors, []geo.Position{s.Position, s.onRoad})
 	}
-	result := leg{from, to, cutAtAntimeridian(positions), geo.MeasureLength(positions), strings.Join(notes, " | ")}
-	connectors := [][]geo.Position{{from.Position, from.onRoad}, {to.Position, to.onRoad}}
-	err := p.roadMap.CheckRoute(result.lines, connectors, p.profileIndex)
-	if err != nil {
-		return result, fmt.Errorf("%w\nThis map has not been checked. Give the answers once to `ceres publish` or `ceres map import`, "+
+	var arcs []graph.Arc
+	for index := range p.stops[1:] {
+		from, to := &p.stops[index], &p.stops[index+1]
+		path, isFound := p.findPath(from.node, to.node)
+		if !isFound {
+			return result, p.explainFailure(from, to)
+		}
+		distance := 0.0
+		for _, arc := range path {
+			distance += p.graph.MeasureEdge(arc.GetEdge())
+			if _, note := p.graph.GetText(arc.GetEdge()); note != "" && len(result.notes) < maxNoteCount &&
+				!slices.Contains(result.notes, note) {
+				result.notes = append(result.notes, note)
+			}
+		}
+		arcs, result.legDistances = append(arcs, path...), append(result.legDistances, distance)
+	}
+	positions := p.graph.GetPathPositions(arcs)
+	if len(arcs) == 0 {
+		positions = append(positions, p.stops[0].onRoad)
+	}
+	result.lines = cutAtAntimeridian(positions)
+	if err = p.roadMap.CheckRoute(result.lines, connectors, p.profileIndex); err != nil {
+		err = fmt.Errorf("%w\nThis map has not been checked. Give the answers once to `ceres publish` or `ceres map import`, "+
 			"or to this job as --ignore=KEY and --closes=KEY=VALUE", err)
 	}
-	return result, nil
+	return result, err
 }
 
 // cutAtAntimeridian splits path where it passes between the longitudes 180 and -180. Each line has two positions at least.

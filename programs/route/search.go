@@ -64,6 +64,27 @@ func (s *search) findPath(start, end int32) (path []graph.Arc, isFound bool) {
 	return path, isFound
 }
 
+// measureDistances returns the length in centimetres of the shortest route to each of ends, or -1 if there is none.
+func (s *search) measureDistances(start int32, ends []int32) []int64 {
+	distances, remainingCount, isEnd := make([]int64, len(ends)), 0, make([]bool, len(s.graph.Positions))
+	for index, end := range ends {
+		if distances[index] = -1; end >= 0 {
+			isEnd[end], remainingCount = true, remainingCount+1
+		}
+	}
+	s.scaleX, s.scaleY = 0, 0
+	s.visitNodes(start, func(node int32, _, distance uint32) bool {
+		for index := 0; isEnd[node] && index < len(ends); index++ {
+			if ends[index] == node {
+				distances[index], remainingCount = int64(distance), remainingCount-1
+			}
+		}
+		isEnd[node] = false
+		return remainingCount > 0
+	})
+	return distances
+}
+
 func (s *search) estimateDistance(node int32) uint64 {
 	if s.scaleY == 0 {
 		return 0
@@ -78,12 +99,14 @@ func (s *search) estimateDistance(node int32) uint64 {
 func (s *search) visitNodes(start int32, visit func(node int32, state, distance uint32) bool) {
 	stateCount := firstArcState + 2*len(s.graph.Edges)
 	if s.predecessors == nil {
-		s.predecessors, s.isExhausted = make([]uint32, stateCount, stateCount+stateCount/16), make([]bool, len(s.graph.Positions))
+		s.predecessors, s.isExhausted = make([]uint32, stateCount, stateCount+stateCount/16),
+			make([]bool, len(s.graph.Positions))
 	} else {
 		clear(s.predecessors[:stateCount])
 		clear(s.isExhausted)
 	}
-	s.predecessors, s.restrictedStates, s.isRestrictedKnown = s.predecessors[:stateCount], s.restrictedStates[:0], map[restrictedState]bool{}
+	s.predecessors, s.restrictedStates, s.isRestrictedKnown = s.predecessors[:stateCount], s.restrictedStates[:0],
+		map[restrictedState]bool{}
 	for s.queue = append(s.queue[:0], s.estimateDistance(start)<<32|stateStart); len(s.queue) > 0; {
 		entry := s.popEntry()
 		state, node, current := uint32(entry), start, restrictedState{arc: graph.NoArc}
@@ -122,7 +145,8 @@ func (s *search) expandState(state uint32, current restrictedState, node int32, 
 		e, direction := &g.Edges[arc>>1], arc&1
 		next, target, nextState := restrictedState{arc: arc}, e.Nodes[direction^1], uint32(firstArcState+arc)
 		arc = e.NextArcs[direction]
-		if e.Access&s.access&(0x15<<direction) == 0 || s.isExhausted[target] || s.blocked[next.arc>>1] != 0 || s.predecessors[nextState] != stateUnreached {
+		if e.Access&s.access&(0x15<<direction) == 0 || s.isExhausted[target] || s.blocked[next.arc>>1] != 0 ||
+			s.predecessors[nextState] != stateUnreached {
 			continue
 		}
 		isPermitted := state == stateStart || !s.isUTurn(current.arc, next.arc)
@@ -136,7 +160,8 @@ func (s *search) expandState(state uint32, current restrictedState, node int32, 
 				continue
 			}
 			nextState = uint32(len(s.predecessors))
-			s.predecessors, s.restrictedStates, s.isRestrictedKnown[next] = append(s.predecessors, 0), append(s.restrictedStates, next), true
+			s.predecessors, s.restrictedStates, s.isRestrictedKnown[next] = append(s.predecessors, 0),
+				append(s.restrictedStates, next), true
 		}
 		s.predecessors[nextState] = state
 		s.pushEntry(min(distance+uint64(e.Length)+s.estimateDistance(target), math.MaxUint32)<<32 | uint64(nextState))
@@ -144,13 +169,15 @@ func (s *search) expandState(state uint32, current restrictedState, node int32, 
 	s.isExhausted[node] = isExhausted
 }
 
-// isUTurn reports whether next leads back along previous or along another road with its positions. A U-turn would evade any restriction.
+// isUTurn reports whether next leads back along previous or along another road with its positions. A U-turn would
+// evade any restriction.
 func (s *search) isUTurn(previous, next graph.Arc) bool {
 	g := s.graph
 	if g.GetTarget(next) != g.GetTarget(previous^1) || g.Edges[next>>1].Length != g.Edges[previous>>1].Length {
 		return false
 	}
-	return next == previous^1 || slices.Equal(g.GetPathPositions([]graph.Arc{next}), g.GetPathPositions([]graph.Arc{previous ^ 1}))
+	return next == previous^1 || slices.Equal(g.GetPathPositions([]graph.Arc{next}),
+		g.GetPathPositions([]graph.Arc{previous ^ 1}))
 }
 
 func (s *search) tracePath(last uint32) []graph.Arc {

@@ -28,7 +28,8 @@ type stop struct {
 	offset float64
 	// connector is the edge from the stop to onRoad.
 	connector int32
-	// closedRoad is the nearest road that is closed to the profile. Beyond an offset of closedOffset, it is the access to the stop.
+	// closedRoad is the nearest road that is closed to the profile. Beyond an offset of closedOffset, it is the access
+	// to the stop.
 	closedRoad   int32
 	closedOffset float64
 	road         int32
@@ -67,6 +68,12 @@ func (p *planner) snapStop(s *stop) {
 		return
 	}
 	onRoad := geo.InterpolatePosition(nearest.From, nearest.To, nearestFraction)
+	for _, node := range p.graph.Edges[nearest.Edge].Nodes {
+		// A route that arrives at a barrier and leaves it again could pass it, so the stop stays on one side.
+		if len(p.stops) > 2 && p.graph.Positions[node] == onRoad && p.graph.Barriers[node]>>p.profileIndex&1 != 0 {
+			onRoad = geo.InterpolatePosition(nearest.From, nearest.To, min(max(nearestFraction, 0.01), 0.99))
+		}
+	}
 	if s.offset, s.road = geo.MeasureDistance(s.Position, onRoad), nearest.Edge; s.offset <= roadmap.LargestMaxOffset {
 		s.node, s.onRoad = p.graph.InsertNode(nearest, onRoad), onRoad
 	}
@@ -93,7 +100,8 @@ func (p *planner) checkStop(s *stop) error {
 	profileName, subject := roadmap.GetProfileName(p.profileIndex), s.title+" at "+s.Position.String()
 	switch {
 	case p.blocked[s.connector] != 0:
-		return fmt.Errorf("%w: %s is flooded or blocked, or a closure lies between it and the nearest road%s", errNoRoute, subject, p.describeClosure(s.connector))
+		return fmt.Errorf("%w: %s is flooded or blocked, or a closure lies between it and the nearest road%s", errNoRoute,
+			subject, p.describeClosure(s.connector))
 	case s.node < 0 && !p.hasOpenRoad():
 		return fmt.Errorf("%w: no road is open to the profile %q", errNoRoute, profileName)
 	case s.node < 0:
@@ -110,7 +118,8 @@ func (p *planner) checkStop(s *stop) error {
 	} else if s.offset > s.closedOffset {
 		cause = "is on or near " + p.describeRoad(s.closedRoad) + ", which is closed to the profile"
 	} else if s.offset > s.MaxOffset {
-		cause = fmt.Sprintf("is over %.0f m from a road (pass --max-offset=%.0f if the rest needs no road)", s.MaxOffset, math.Ceil(s.offset))
+		cause = fmt.Sprintf("is over %.0f m from a road (pass --max-offset=%.0f if the rest needs no road)", s.MaxOffset,
+			math.Ceil(s.offset))
 	} else {
 		return nil
 	}

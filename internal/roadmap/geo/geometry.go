@@ -78,7 +78,8 @@ func (p Position) Subtract(origin Position) (x, y int64) {
 // InterpolatePosition returns the position at fraction of the segment from a to b.
 func InterpolatePosition(a, b Position, fraction float64) Position {
 	x, y := b.Subtract(a)
-	return Position{int32(math.Round(float64(a.Longitude) + fraction*float64(x))), int32(math.Round(float64(a.Latitude) + fraction*float64(y)))}
+	return Position{int32(math.Round(float64(a.Longitude) + fraction*float64(x))),
+		int32(math.Round(float64(a.Latitude) + fraction*float64(y)))}
 }
 
 // MeasureDistance returns the great-circle distance in metres, by the haversine formula.

@@ -57,7 +57,8 @@ type Builder struct {
 // AddWay adds a way unless line has no length. Its index is the previous length of b.Ways.
 func (b *Builder) AddWay(line []geo.Position, way Way, name, note string) error {
 	if len(b.positions)+len(line) > b.MaxPositionCount {
-		return fmt.Errorf("the roads have more than %d positions; import a smaller area with `ceres map import --bbox`", b.MaxPositionCount)
+		return fmt.Errorf("the roads have more than %d positions; import a smaller area with `ceres map import --bbox`",
+			b.MaxPositionCount)
 	}
 	if count := len(b.positions) + len(line); count > cap(b.positions) { // the smaller steps of append would fragment a job's memory
 		b.positions = append(make([]geo.Position, 0, min(4*count, b.MaxPositionCount)), b.positions...)
@@ -101,7 +102,9 @@ func (b *Builder) getVertexRange(wayIndex int) (first, end int32) {
 }
 
 func (b *Builder) findWay(vertex int32) *Way {
-	index, _ := slices.BinarySearchFunc(b.Ways, vertex+1, func(way Way, next int32) int { return cmp.Compare(way.first, next) })
+	index, _ := slices.BinarySearchFunc(b.Ways, vertex+1, func(way Way, next int32) int {
+		return cmp.Compare(way.first, next)
+	})
 	return &b.Ways[index-1]
 }
 
@@ -133,7 +136,8 @@ func (b *Builder) Build(excludedFlags Flags) (*Graph, error) {
 		return nil, nil
 	}
 	geo.SortFunc(order, func(first, second int32) int {
-		return cmp.Or(cmp.Compare(b.positions[first].GetSortKey(), b.positions[second].GetSortKey()), cmp.Compare(first, second))
+		return cmp.Or(cmp.Compare(b.positions[first].GetSortKey(), b.positions[second].GetSortKey()),
+			cmp.Compare(first, second))
 	})
 	b.visitPositions(order, b.mergeCopies)
 	marks := b.collectMarks()
@@ -148,7 +152,9 @@ func (b *Builder) Build(excludedFlags Flags) (*Graph, error) {
 			g.Barriers[node], nodes[p.GetSortKey()] = profiles, append(nodes[p.GetSortKey()], int32(node))
 		}
 	}
-	b.Barriers = slices.DeleteFunc(b.Barriers, func(barrier Barrier) bool { return nodes[barrier.Position.GetSortKey()] != nil })
+	b.Barriers = slices.DeleteFunc(b.Barriers, func(barrier Barrier) bool {
+		return nodes[barrier.Position.GetSortKey()] != nil
+	})
 	return g, g.addRestrictions(b.Restrictions, nodes)
 }
 
@@ -182,7 +188,8 @@ func (b *Builder) findJunctions(order []int32, marks map[int64]ProfileMask) (nod
 	b.visitPositions(order, func(vertices []int32) {
 		_, isMarked := marks[b.positions[vertices[0]].GetSortKey()]
 		vertices = slices.DeleteFunc(vertices, func(vertex int32) bool { return b.countSegments(vertex) == 0 })
-		if len(vertices) == 1 && !isMarked && b.countSegments(vertices[0]) == 2 && (b.states[vertices[0]-1]^b.states[vertices[0]])&FullAccess == 0 {
+		if len(vertices) == 1 && !isMarked && b.countSegments(vertices[0]) == 2 &&
+			(b.states[vertices[0]-1]^b.states[vertices[0]])&FullAccess == 0 {
 			return
 		}
 		isSeparated := b.isGradeSeparated(vertices)
@@ -261,7 +268,8 @@ func (b *Builder) makeGraph(nodeCount int32) (*Graph, error) {
 	for vertex, state := range b.states {
 		if state&hasSegment != 0 && b.junctions[vertex] != 0 {
 			line := getLine(int32(vertex))
-			keys = append(keys, uint64(computeZOrder(geo.InterpolatePosition(line[0], line[len(line)-1], 0.5), extent))<<32|uint64(vertex))
+			keys = append(keys, uint64(computeZOrder(geo.InterpolatePosition(line[0], line[len(line)-1], 0.5),
+				extent))<<32|uint64(vertex))
 			record = geo.AppendDeltas(record[:0], line[0], line[1:len(line)-1])
 			geometrySize += len(record) + 3
 		}

@@ -103,7 +103,8 @@ func (m *Matcher) ProbeClosure(s *Shape) (Segment, bool) {
 // within that distance, or touches an area. m must only probe.
 func (m *Matcher) ProbeVicinity(s *Shape, distance float64) (Segment, bool) {
 	m.isMatched = false
-	if !m.graph.GetBounds().Expand(geo.NewPlane(s.Bounds.Low).ConvertMargin(2 * max(distance, AmbiguousDistance))).Overlaps(s.Bounds) {
+	if !m.graph.GetBounds().Expand(geo.NewPlane(s.Bounds.Low).ConvertMargin(2 * max(distance,
+		AmbiguousDistance))).Overlaps(s.Bounds) {
 		return Segment{}, false
 	}
 	switch length := geo.MeasureLength(s.Positions); {
@@ -112,7 +113,8 @@ func (m *Matcher) ProbeVicinity(s *Shape, distance float64) (Segment, bool) {
 	case length < exactTolerance:
 		m.matchWithin(s.Positions[0], distance)
 	default:
-		m.matchCorridor(s.Positions, length, corridor{width: distance, trims: [...]float64{exactTolerance, exactTolerance}, isBlocking: true})
+		m.matchCorridor(s.Positions, length, corridor{width: distance, trims: [...]float64{exactTolerance, exactTolerance},
+			isBlocking: true})
 	}
 	return m.match, m.isMatched
 }
@@ -122,7 +124,8 @@ func (m *Matcher) HasSwappedAxes(box geo.Box) bool {
 	const margin = geo.UnitsPerDegree / 10
 	roads := m.graph.GetBounds()
 	return !roads.Expand(geo.Position{Longitude: margin, Latitude: margin}).Overlaps(box) &&
-		roads.Expand(geo.Position{Longitude: margin / 100, Latitude: margin / 100}).Overlaps(geo.Box{Low: box.Low.SwapAxes(), High: box.High.SwapAxes()})
+		roads.Expand(geo.Position{Longitude: margin / 100, Latitude: margin / 100}).Overlaps(geo.Box{Low: box.Low.SwapAxes(),
+			High: box.High.SwapAxes()})
 }
 
 // matchClosure may swap the axes of s. isAttached is set for a line that is joined to a road.
@@ -198,7 +201,8 @@ func (m *Matcher) matchCircle(centre geo.Position, radius float64) {
 	ring := make([]geo.Position, circleEdgeCount+1)
 	for index := range ring {
 		sin, cos := math.Sincos(2 * math.Pi * float64(index%circleEdgeCount) / circleEdgeCount)
-		ring[index] = geo.Position{Longitude: centre.Longitude + int32(cos*float64(axes.Longitude)), Latitude: centre.Latitude + int32(sin*float64(axes.Latitude))}
+		ring[index] = geo.Position{Longitude: centre.Longitude + int32(cos*float64(axes.Longitude)),
+			Latitude: centre.Latitude + int32(sin*float64(axes.Latitude))}
 	}
 	m.matchPolygon(&Shape{Bounds: geo.ComputeBounds(ring), Positions: ring, PartEnds: []int{len(ring)}})
 }
@@ -212,11 +216,14 @@ func (m *Matcher) findAttachedLines(closures Shapes) (isAttached []bool) {
 	}
 	var ends []lineEnd
 	var parents []int32
-	closures.VisitShapes(func(kind ShapeKind, _ geo.Box) bool { return kind == ShapeLine || kind == ShapeOutline }, func(s *Shape) {
-		line := int32(len(parents))
-		ends = append(ends, lineEnd{s.Positions[0].GetSortKey(), line}, lineEnd{s.Positions[len(s.Positions)-1].GetSortKey(), line})
-		parents, isAttached = append(parents, line), append(isAttached, slices.ContainsFunc(s.Positions, func(p geo.Position) bool { return m.CountSegmentsAt(p) > 0 }))
-	})
+	closures.VisitShapes(func(kind ShapeKind, _ geo.Box) bool { return kind == ShapeLine || kind == ShapeOutline },
+		func(s *Shape) {
+			line := int32(len(parents))
+			ends = append(ends, lineEnd{s.Positions[0].GetSortKey(), line},
+				lineEnd{s.Positions[len(s.Positions)-1].GetSortKey(), line})
+			parents, isAttached = append(parents, line),
+				append(isAttached, slices.ContainsFunc(s.Positions, func(p geo.Position) bool { return m.CountSegmentsAt(p) > 0 }))
+		})
 	findRoot := func(line int32) int32 {
 		for parents[line] != line {
 			parents[line] = parents[parents[line]]

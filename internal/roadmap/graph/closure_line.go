@@ -47,7 +47,8 @@ func (m *Matcher) matchLine(line []geo.Position, isAttached bool) {
 		return
 	}
 	// An end is trimmed no farther than the nearest vertex, which may be the junction where the flood begins.
-	maxTrims := [...]float64{m.measureVertexDistance(line[0]) + exactTolerance, m.measureVertexDistance(line[len(line)-1]) + exactTolerance}
+	maxTrims := [...]float64{m.measureVertexDistance(line[0]) + exactTolerance,
+		m.measureVertexDistance(line[len(line)-1]) + exactTolerance}
 	makeCorridor := func(width, trim float64) corridor {
 		trim = min(trim, PositionTolerance, length/4)
 		return corridor{width: width, trims: [...]float64{min(trim, maxTrims[0]), min(trim, maxTrims[1])}}
@@ -69,7 +70,8 @@ func (m *Matcher) matchLine(line []geo.Position, isAttached bool) {
 			corridors[0].width = PositionTolerance
 			// A stroke across several roads is also near a road throughout. Only a long copy may overshoot a junction.
 			crossing := exact
-			if length > 4*PositionTolerance && m.matchCorridor(line, length, corridor{width: PositionTolerance}).parallelLength > length*3/4 {
+			if length > 4*PositionTolerance && m.matchCorridor(line, length,
+				corridor{width: PositionTolerance}).parallelLength > length*3/4 {
 				crossing = makeCorridor(exactTolerance, RoadHalfWidth)
 			}
 			corridors = append(corridors, crossing)
@@ -87,7 +89,8 @@ func (m *Matcher) matchLine(line []geo.Position, isAttached bool) {
 		return
 	}
 	// The line follows no road closely. It blocks one that it follows loosely, or that it stops just short of.
-	if loose := makeCorridor(AmbiguousDistance, PositionTolerance); m.matchCorridor(line, length, loose).parallelLength > length/4 {
+	if loose := makeCorridor(AmbiguousDistance, PositionTolerance); m.matchCorridor(line, length,
+		loose).parallelLength > length/4 {
 		loose.isBlocking = true
 		m.matchCorridor(line, length, loose)
 	} else if !match.hasSegment {
@@ -105,7 +108,8 @@ func (m *Matcher) matchShortSegments(line []geo.Position) {
 			continue
 		}
 		m.VisitWithin(end, PositionTolerance, func(segment Segment, _, _ float64) {
-			if !m.isConnector(segment.Edge) && max(measureLineDistance(segment.From, line), measureLineDistance(segment.To, line)) <= PositionTolerance {
+			if !m.isConnector(segment.Edge) && max(measureLineDistance(segment.From, line),
+				measureLineDistance(segment.To, line)) <= PositionTolerance {
 				m.markSegment(segment)
 			}
 		})
@@ -161,7 +165,8 @@ func (m *Matcher) measureDeviation(line []geo.Position) (deviation float64) {
 func (m *Matcher) matchNearerConnectors(line []geo.Position, uncertainty float64) {
 	for index := range m.addedLines {
 		connector := &m.addedLines[index]
-		if offset := float64(m.graph.Edges[connector.edge].Length) / 100; m.isConnector(connector.edge) && offset > uncertainty &&
+		if offset := float64(m.graph.Edges[connector.edge].Length) / 100; m.isConnector(connector.edge) &&
+			offset > uncertainty &&
 			measureLineDistance(connector.positions[0], line)+uncertainty < min(offset, maxConnectorLength) {
 			m.markSegment(connector.getSegment(0))
 		}
@@ -215,7 +220,8 @@ func (m *Matcher) matchCorridor(line []geo.Position, lineLength float64, strip c
 					m.markSegment(segment)
 				}
 			}
-			if strip.measuresRestricted && m.graph.Edges[segment.Edge].Access != FullAccess || !strip.measuresRestricted && m.isOpen(segment) {
+			if strip.measuresRestricted && m.graph.Edges[segment.Edge].Access != FullAccess ||
+				!strip.measuresRestricted && m.isOpen(segment) {
 				match.parallelLength += parallelLength
 			}
 		})
@@ -267,7 +273,8 @@ func (s rotatedSegment) measureParallelLength(low, high, width float64) float64 
 		return 0
 	}
 	slope := (s.across[1] - s.across[0]) / (s.along[1] - s.along[0])
-	if math.Abs(slope) > 1 || math.Abs(s.across[0]+slope*(low-s.along[0])) > width || math.Abs(s.across[0]+slope*(high-s.along[0])) > width {
+	if math.Abs(slope) > 1 || math.Abs(s.across[0]+slope*(low-s.along[0])) > width ||
+		math.Abs(s.across[0]+slope*(high-s.along[0])) > width {
 		return 0
 	}
 	return high - low

@@ -59,8 +59,10 @@ func (c *clippedPolygon) computeWinding(p geo.Position) winding {
 
 // isBeside reports whether a segment lies wholly on one side of box.
 func isBeside(from, to geo.Position, box geo.Box) bool {
-	return from.Longitude < box.Low.Longitude && to.Longitude < box.Low.Longitude || from.Longitude > box.High.Longitude && to.Longitude > box.High.Longitude ||
-		from.Latitude < box.Low.Latitude && to.Latitude < box.Low.Latitude || from.Latitude > box.High.Latitude && to.Latitude > box.High.Latitude
+	return from.Longitude < box.Low.Longitude && to.Longitude < box.Low.Longitude ||
+		from.Longitude > box.High.Longitude && to.Longitude > box.High.Longitude ||
+		from.Latitude < box.Low.Latitude && to.Latitude < box.Low.Latitude ||
+		from.Latitude > box.High.Latitude && to.Latitude > box.High.Latitude
 }
 
 // clipTo restricts c to a smaller box, and reports whether the polygon touches that. It reorders c.edges.
@@ -70,7 +72,8 @@ func (c *clippedPolygon) clipTo(box geo.Box) (clipped clippedPolygon, isTouched 
 	}
 	edges, count, positions := c.edges, 0, c.shape.Positions
 	for index, edge := range edges {
-		if from, to := positions[edge], positions[edge+1]; !isBeside(from, to, box) && (box.Contains(from) || box.TouchesLine(from, to)) {
+		if from, to := positions[edge], positions[edge+1]; !isBeside(from, to, box) &&
+			(box.Contains(from) || box.TouchesLine(from, to)) {
 			edges[index], edges[count] = edges[count], edge
 			count++
 		}

@@ -28,8 +28,10 @@ func (b *Builder) mergeCopies(vertices []int32) {
 	key, copies := b.positions[vertices[0]].GetSortKey(), make([]segmentCopy, 0, 8)
 	for _, vertex := range vertices {
 		for _, other := range [...]int32{vertex - 1, vertex + 1} {
-			if start := min(vertex, other); start >= 0 && b.states[start]&hasSegment != 0 && b.positions[other].GetSortKey() > key {
-				copies = append(copies, segmentCopy{otherEnd: b.positions[other].GetSortKey(), vertex: start, isReversed: other < vertex})
+			if start := min(vertex, other); start >= 0 && b.states[start]&hasSegment != 0 &&
+				b.positions[other].GetSortKey() > key {
+				copies = append(copies, segmentCopy{otherEnd: b.positions[other].GetSortKey(), vertex: start,
+					isReversed: other < vertex})
 			}
 		}
 	}
@@ -62,7 +64,8 @@ func (b *Builder) mergeSegments(copies []segmentCopy) {
 	}
 	for index := range copies {
 		c := &copies[index]
-		if c.way.first, c.way.text, b.states[c.vertex] = 0, 0, 0; mainCount > 1 || mainCount == 1 && c.way.Document != b.MainDocument {
+		if c.way.first, c.way.text, b.states[c.vertex] = 0, 0, 0; mainCount > 1 ||
+			mainCount == 1 && c.way.Document != b.MainDocument {
 			b.states[c.vertex] = isCoincident
 		}
 		if len(copies) > maxDistinctCopyCount {

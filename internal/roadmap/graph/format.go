@@ -72,7 +72,8 @@ func updateChecksum(sum uint64, data []byte) uint64 {
 // Encode returns the compiled form of l. Its Graph must be as Build has returned it.
 func (l *Layer) Encode() []byte {
 	sections := [sectionCount][]byte{
-		sectionLabel: []byte(l.Label), sectionClosures: slices.Concat(l.Closures...), sectionDividers: slices.Concat(l.Dividers...), sectionTrip: l.Trip,
+		sectionLabel: []byte(l.Label), sectionClosures: slices.Concat(l.Closures...),
+		sectionDividers: slices.Concat(l.Dividers...), sectionTrip: l.Trip,
 	}
 	if g := l.Graph; g != nil {
 		sections[sectionTopology], sections[sectionGeometry], sections[sectionTexts] = g.encodeTopology(), g.geometry, g.texts
@@ -173,10 +174,12 @@ func ReadLayer(input source.ByteSource) (*Layer, error) {
 	if g != nil {
 		g.geometry, g.texts = sections[sectionGeometry], sections[sectionTexts]
 	}
-	return &Layer{string(sections[sectionLabel]), g, Shapes{sections[sectionClosures]}, Shapes{sections[sectionDividers]}, sections[sectionTrip]}, nil
+	return &Layer{string(sections[sectionLabel]), g, Shapes{sections[sectionClosures]}, Shapes{sections[sectionDividers]},
+		sections[sectionTrip]}, nil
 }
 
-// topologyDecoder reads the topology through a window, because it is as large as the rest of a layer and not needed afterwards.
+// topologyDecoder reads the topology through a window, because it is as large as the rest of a layer and not needed
+// afterwards.
 type topologyDecoder struct {
 	geo.Decoder
 	input         io.Reader
@@ -220,15 +223,18 @@ func (d *topologyDecoder) readBelow(limit int) int {
 
 // decodeGraph returns nil if a count or an index is out of range.
 func (d *topologyDecoder) decodeGraph() *Graph {
-	nodeCount, edgeCount, styles := d.readBelow(2*MaxEdgeCount+1), d.readBelow(MaxEdgeCount+1), make([]Style, d.readBelow(MaxEdgeCount+1))
+	nodeCount, edgeCount, styles := d.readBelow(2*MaxEdgeCount+1), d.readBelow(MaxEdgeCount+1),
+		make([]Style, d.readBelow(MaxEdgeCount+1))
 	for index := range styles {
-		styles[index] = Style{Access(d.readBelow(int(FullAccess) + 1)), ProfileMask(d.readBelow(int(AllProfiles) + 1)), Flags(d.readBelow(int(IsConnector))), int8(d.readBelow(256))}
+		styles[index] = Style{Access(d.readBelow(int(FullAccess) + 1)), ProfileMask(d.readBelow(int(AllProfiles) + 1)),
+			Flags(d.readBelow(int(IsConnector))), int8(d.readBelow(256))}
 	}
 	if edgeCount == 0 || d.IsTruncated {
 		return nil
 	}
 	g := newGraph(nodeCount, edgeCount)
-	g.Edges, g.Positions, g.FirstArcs, g.Barriers = g.Edges[:edgeCount], g.Positions[:nodeCount], g.FirstArcs[:nodeCount], g.Barriers[:nodeCount]
+	g.Edges, g.Positions, g.FirstArcs, g.Barriers = g.Edges[:edgeCount], g.Positions[:nodeCount], g.FirstArcs[:nodeCount],
+		g.Barriers[:nodeCount]
 	if !d.decodeEdges(g, styles) {
 		return nil
 	}

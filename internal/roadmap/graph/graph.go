@@ -161,6 +161,12 @@ func (g *Graph) AppendPositions(positions []geo.Position, edge int32) []geo.Posi
 	return positions
 }
 
+// MeasureEdge returns the length of an edge in metres, without the rounding of Edge.Length.
+func (g *Graph) MeasureEdge(edge int32) float64 {
+	var buffer [MaxSegmentCount + 1]geo.Position
+	return geo.MeasureLength(g.AppendPositions(buffer[:0], edge))
+}
+
 func isOnAntimeridian(p geo.Position) bool {
 	return p.Longitude == 180*geo.UnitsPerDegree || p.Longitude == -180*geo.UnitsPerDegree
 }
@@ -235,7 +241,8 @@ func newGraph(nodeCount, edgeCount int) *Graph {
 	nodeCount += 3 * MaxStopCount
 	return &Graph{
 		Edges:     make([]Edge, 0, edgeCount+2*MaxStopCount),
-		Positions: make([]geo.Position, 0, nodeCount), FirstArcs: make([]Arc, 0, nodeCount), Barriers: make([]ProfileMask, 0, nodeCount),
+		Positions: make([]geo.Position, 0, nodeCount), FirstArcs: make([]Arc, 0, nodeCount),
+		Barriers: make([]ProfileMask, 0, nodeCount),
 	}
 }
 

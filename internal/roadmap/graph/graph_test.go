@@ -33,7 +33,8 @@ func TestPolygonsAgainstExhaustiveSearch(t *testing.T) {
 		makePosition := func() geo.Position { return geo.Position{Longitude: random.Int32N(24), Latitude: random.Int32N(24)} }
 		lines := make([][]geo.Position, 40+seed%2*300)
 		for index := range lines {
-			for p := makePosition(); len(lines[index]) < 4; p.Longitude, p.Latitude = p.Longitude+random.Int32N(3)-1, p.Latitude+random.Int32N(3)-1 {
+			for p := makePosition(); len(lines[index]) < 4; p.Longitude, p.Latitude = p.Longitude+random.Int32N(3)-1,
+				p.Latitude+random.Int32N(3)-1 {
 				lines[index] = append(lines[index], p)
 			}
 		}
@@ -53,9 +54,12 @@ func TestPolygonsAgainstExhaustiveSearch(t *testing.T) {
 		for edge := range int32(len(g.Edges)) {
 			line := g.AppendPositions(nil, edge)
 			for index, to := range line[1:] {
-				isExpected := slices.ContainsFunc(rings, func(ring []geo.Position) bool { return touchesRing(line[index], to, ring) })
+				isExpected := slices.ContainsFunc(rings, func(ring []geo.Position) bool {
+					return touchesRing(line[index], to, ring)
+				})
 				if isBlocked := matcher.Blocked[edge]>>index&1 != 0; isBlocked != isExpected {
-					t.Fatalf("seed %d: the segment %v has blocked = %v; expected %v", seed, line[index:index+2], isBlocked, isExpected)
+					t.Fatalf("seed %d: the segment %v has blocked = %v; expected %v", seed, line[index:index+2], isBlocked,
+						isExpected)
 				}
 			}
 		}
@@ -70,7 +74,8 @@ func touchesRing(a, b geo.Position, ring []geo.Position) bool {
 		if geo.DoSegmentsTouch(a, b, from, to) {
 			return true
 		}
-		if isRising := to.Latitude > a.Latitude; isRising != (from.Latitude > a.Latitude) && isRising == (geo.GetSide(a, from, to) > 0) {
+		if isRising := to.Latitude > a.Latitude; isRising != (from.Latitude > a.Latitude) &&
+			isRising == (geo.GetSide(a, from, to) > 0) {
 			crossingCounts[isRising]++
 		}
 	}
@@ -81,11 +86,13 @@ func touchesRing(a, b geo.Position, ring []geo.Position) bool {
 func encodeSampleLayer(tb testing.TB) []byte {
 	at := func(x, y int32) geo.Position { return geo.Position{Longitude: 347e6 + x*1e4, Latitude: -196e6 + y*1e4} }
 	b := &Builder{
-		Barriers:     []Barrier{{at(2, 0), 1}},
-		Restrictions: []Restriction{{From: at(0, 0), Via: []geo.Position{at(1, 0)}, Exits: []geo.Position{at(1, 1)}, ForbiddenTo: 3}},
+		Barriers: []Barrier{{at(2, 0), 1}},
+		Restrictions: []Restriction{{From: at(0, 0), Via: []geo.Position{at(1, 0)}, Exits: []geo.Position{at(1, 1)},
+			ForbiddenTo: 3}},
 	}
 	layer := Layer{Label: "roads", Trip: []byte(`{"profile":"car"}`)}
-	layer.Graph = buildGraph(tb, b, []geo.Position{at(0, 0), at(1, 0), at(2, 0), at(3, 1)}, []geo.Position{at(1, 0), at(1, 1), at(3, 1)})
+	layer.Graph = buildGraph(tb, b, []geo.Position{at(0, 0), at(1, 0), at(2, 0), at(3, 1)},
+		[]geo.Position{at(1, 0), at(1, 1), at(3, 1)})
 	layer.Closures.AddShape(Shape{Kind: ShapePoint, Radius: 30, Text: []byte("culvert"), Positions: []geo.Position{at(2, 1)}})
 	layer.Closures.AddShape(Shape{Kind: ShapeLine, Positions: []geo.Position{at(0, 1), at(1, -1)}})
 	layer.Closures.AddShape(Shape{Kind: ShapePolygon, Positions: []geo.Position{at(5, 0), at(6, 0), at(6, 1), at(5, 0)}})

@@ -77,7 +77,8 @@ func (list *Shapes) AddShape(s Shape) {
 
 func roundDivider(line []geo.Position) (rounded []geo.Position) {
 	for _, p := range line {
-		p = geo.Position{Longitude: int32(math.Round(float64(p.Longitude) / dividerUnit)), Latitude: int32(math.Round(float64(p.Latitude) / dividerUnit))}
+		p = geo.Position{Longitude: int32(math.Round(float64(p.Longitude) / dividerUnit)),
+			Latitude: int32(math.Round(float64(p.Latitude) / dividerUnit))}
 		if len(rounded) == 0 || p != rounded[len(rounded)-1] {
 			rounded = append(rounded, p)
 		}

@@ -55,7 +55,8 @@ func (g *Graph) addRestrictions(restrictions []Restriction, nodes map[int64][]in
 	// extendPath has arrived at via[0].
 	extendPath = func(r *Restriction, path []Arc, via []geo.Position) {
 		var buffer [MaxSegmentCount + 1]geo.Position
-		for arc := g.FirstArcs[g.GetTarget(path[len(path)-1])]; arc != NoArc && arcCount <= maxTurnArcCount; arc = g.GetNextArc(arc) {
+		for arc := g.FirstArcs[g.GetTarget(path[len(path)-1])]; arc != NoArc &&
+			arcCount <= maxTurnArcCount; arc = g.GetNextArc(arc) {
 			line, profiles := g.appendArcPositions(buffer[:0], arc), r.MandatoryFor
 			switch {
 			case len(via) >= len(line) && slices.Equal(via[1:len(line)], line[1:]):
@@ -132,14 +133,17 @@ func (g *Graph) AdvanceTurnState(state TurnState, arc Arc, profiles ProfileMask)
 		if !g.StartsTurn(path[0]) {
 			continue
 		}
-		index, isComplete := slices.BinarySearchFunc(g.Turns, path, func(turn Turn, path []Arc) int { return slices.Compare(turn.Arcs, path) })
+		index, isComplete := slices.BinarySearchFunc(g.Turns, path, func(turn Turn, path []Arc) int {
+			return slices.Compare(turn.Arcs, path)
+		})
 		if isComplete {
 			if g.Turns[index].Profiles&profiles != 0 {
 				return next, false
 			}
 			index++
 		}
-		if next.Length == 0 && index < len(g.Turns) && len(g.Turns[index].Arcs) > len(path) && slices.Equal(g.Turns[index].Arcs[:len(path)], path) {
+		if next.Length == 0 && index < len(g.Turns) && len(g.Turns[index].Arcs) > len(path) &&
+			slices.Equal(g.Turns[index].Arcs[:len(path)], path) {
 			next = TurnState{int32(index), int32(len(path))}
 		}
 	}

@@ -76,7 +76,9 @@ func (f *fileReader) readKML(input io.Reader, siblings []string) error {
 			}
 			err = decoder.DecodeElement(&link, &start)
 			target := strings.TrimSpace(cmp.Or(link.Target, link.OldTarget))
-			if err == nil && (strings.Contains(target, ":") || !slices.ContainsFunc(siblings, func(name string) bool { return path.Base(name) == path.Base(target) })) {
+			if err == nil && (strings.Contains(target, ":") || !slices.ContainsFunc(siblings, func(name string) bool {
+				return path.Base(name) == path.Base(target)
+			})) {
 				err = fmt.Errorf("a NetworkLink refers to %.80q, whose features the file lacks; save that file instead", target)
 			}
 		}

@@ -69,7 +69,8 @@ func detectFormat(prefix []byte) format {
 		return formatKML
 	case bytes.HasPrefix(text, []byte("<")) && containsAny("<osm ", "<osm>", "<osm\n", "<osm\r", "<osm\t"),
 		bytes.HasPrefix(text, []byte("{")) && (containsAny(`"feature"`, `"featurecollection"`, `"osm3s"`) ||
-			containsAny(`"features"`) && containsAny(`"geometry"`) || containsAny(`"elements"`) && containsAny(`"way"`, `"node"`)):
+			containsAny(`"features"`) && containsAny(`"geometry"`) ||
+			containsAny(`"elements"`) && containsAny(`"way"`, `"node"`)):
 		return formatText
 	}
 	return formatUnknown
@@ -114,7 +115,8 @@ func CompileFile(filePath string, options roadmap.Options) (*roadmap.Layer, erro
 	if info.IsDir() {
 		return nil, fmt.Errorf("%s is a directory; name a file in it, such as the .shp", filePath)
 	}
-	f := &fileReader{options: options, remainingSize: math.MaxInt64, directory: os.DirFS(filepath.Dir(filePath)), name: filepath.Base(filePath)}
+	f := &fileReader{options: options, remainingSize: math.MaxInt64, directory: os.DirFS(filepath.Dir(filePath)),
+		name: filepath.Base(filePath)}
 	return f.compile(file, info.Size())
 }
 
@@ -204,7 +206,8 @@ func (l limitedReader) Read(buffer []byte) (int, error) {
 // listMembers returns the names in archive with one of extensions, without the metadata that macOS adds.
 func listMembers(archive *zip.Reader, extensions ...string) (names []string) {
 	for _, member := range archive.File {
-		if slices.Contains(extensions, strings.ToLower(path.Ext(member.Name))) && !strings.HasPrefix(path.Base(member.Name), "._") {
+		if slices.Contains(extensions, strings.ToLower(path.Ext(member.Name))) &&
+			!strings.HasPrefix(path.Base(member.Name), "._") {
 			names = append(names, strings.ReplaceAll(member.Name, `\`, "/"))
 		}
 	}
@@ -218,12 +221,14 @@ func (f *fileReader) readArchive(file io.ReaderAt, size int64) error {
 	if err != nil {
 		return fmt.Errorf("the archive is damaged or truncated: %w", err)
 	}
-	shapefiles, documents, others := listMembers(archive, ".shp"), listMembers(archive, ".kml"), listMembers(archive, ".geojson", ".osm")
+	shapefiles, documents, others := listMembers(archive, ".shp"), listMembers(archive, ".kml"),
+		listMembers(archive, ".geojson", ".osm")
 	switch layers := slices.Concat(shapefiles, others, documents[:min(1, len(documents))]); {
 	case len(layers) == 0:
 		return errors.New("the archive has no .kml, .shp, .geojson or .osm file")
 	case len(layers) > 1:
-		return fmt.Errorf("the archive has %d layers, such as %.80q and %.80q; unpack it, and import the one that you need", len(layers), layers[0], layers[1])
+		return fmt.Errorf("the archive has %d layers, such as %.80q and %.80q; unpack it, and import the one that you need",
+			len(layers), layers[0], layers[1])
 	case len(shapefiles) > 0:
 		return f.readShapefile(archive, shapefiles[0])
 	}

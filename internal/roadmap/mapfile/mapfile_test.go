@@ -68,18 +68,23 @@ func compress(content []byte) []byte {
 func TestEveryFormOfAnExtractCompilesAlike(t *testing.T) {
 	text := readFixture(t, "village.osm")
 	expected := requireLayer(t, text, roadmap.Options{})
-	if s := expected.Summary; expected.Role != roadmap.RoleRoads || !expected.IsSourceEquivalent || s.TurnRestrictionCount != 1 || s.ClosureCount != 1 || s.RoadKilometres != 5.4 {
+	if s := expected.Summary; expected.Role != roadmap.RoleRoads || !expected.IsSourceEquivalent ||
+		s.TurnRestrictionCount != 1 || s.ClosureCount != 1 || s.RoadKilometres != 5.4 {
 		t.Fatalf("the XML gave %+v", expected)
 	}
 	for name, content := range map[string][]byte{
-		"PBF": readFixture(t, "village.osm.pbf"), "PBF without compression and dense nodes": readFixture(t, "village-plain.osm.pbf"),
-		"gzip": compress(text), "zip": makeArchive(map[string][]byte{"maps/village.osm": text, "__MACOSX/maps/._village.osm": {0}}),
+		"PBF": readFixture(t, "village.osm.pbf"), "PBF without compression and dense nodes": readFixture(t,
+			"village-plain.osm.pbf"),
+		"gzip": compress(text), "zip": makeArchive(map[string][]byte{"maps/village.osm": text,
+			"__MACOSX/maps/._village.osm": {0}}),
 	} {
-		if layer := requireLayer(t, content, roadmap.Options{}); !bytes.Equal(layer.Content, expected.Content) || layer.IsSourceEquivalent {
+		if layer := requireLayer(t, content, roadmap.Options{}); !bytes.Equal(layer.Content, expected.Content) ||
+			layer.IsSourceEquivalent {
 			t.Errorf("%s gave %+v; expected the content of the XML", name, layer)
 		}
 	}
-	if layer := requireLayer(t, expected.Content, roadmap.Options{Role: roadmap.RoleRoads}); !bytes.Equal(layer.Content, expected.Content) {
+	if layer := requireLayer(t, expected.Content, roadmap.Options{Role: roadmap.RoleRoads}); !bytes.Equal(layer.Content,
+		expected.Content) {
 		t.Error("a compiled layer has changed")
 	}
 }
@@ -89,7 +94,8 @@ func TestBoundsClipAnExtract(t *testing.T) {
 	if s := requireLayer(t, extract, roadmap.Options{Bounds: "34.69, -19.601, 34.705, -19.599"}).Summary; s.RoadKilometres != 1 || s.TurnRestrictionCount != 0 {
 		t.Errorf("the box gave %+v; expected the one segment that reaches into it", s)
 	}
-	expectRefusal(t, extract, roadmap.Options{Bounds: "-19.7,34.6,-19.5,34.8"}, "no road inside --bbox -19.7,34.6,-19.5,34.8, which is WEST,SOUTH,EAST,NORTH")
+	expectRefusal(t, extract, roadmap.Options{Bounds: "-19.7,34.6,-19.5,34.8"},
+		"no road inside --bbox -19.7,34.6,-19.5,34.8, which is WEST,SOUTH,EAST,NORTH")
 	for _, bounds := range []string{"1,2,3", "35,-19,34,-18", "34,-19,35,NaN", "34,-19,35,91"} {
 		expectRefusal(t, extract, roadmap.Options{Bounds: bounds}, "expected WEST,SOUTH,EAST,NORTH")
 	}
@@ -97,8 +103,9 @@ func TestBoundsClipAnExtract(t *testing.T) {
 
 func TestTruncatedFileIsRefused(t *testing.T) {
 	for name, content := range map[string][]byte{
-		"PBF": readFixture(t, "village.osm.pbf"), "XML": bytes.TrimSpace(readFixture(t, "village.osm")), "gzip": compress(readFixture(t, "village.osm")),
-		"KML": bytes.TrimSpace(readFixture(t, "flood.kml")), "GeoJSON": bytes.TrimSpace(readFixture(t, "flood.geojson")),
+		"PBF": readFixture(t, "village.osm.pbf"), "XML": bytes.TrimSpace(readFixture(t, "village.osm")),
+		"gzip": compress(readFixture(t, "village.osm")),
+		"KML":  bytes.TrimSpace(readFixture(t, "flood.kml")), "GeoJSON": bytes.TrimSpace(readFixture(t, "flood.geojson")),
 	} {
 		acceptedCount := 0
 		for size := range len(content) {
@@ -114,7 +121,8 @@ func TestTruncatedFileIsRefused(t *testing.T) {
 }
 
 func readShapefile(t *testing.T, stem string) map[string][]byte {
-	return map[string][]byte{"x/flood.SHP": readFixture(t, stem+".shp"), "x/Flood.dbf": readFixture(t, stem+".dbf"), "x/flood.prj": readFixture(t, stem+".prj")}
+	return map[string][]byte{"x/flood.SHP": readFixture(t, stem+".shp"), "x/Flood.dbf": readFixture(t, stem+".dbf"),
+		"x/flood.prj": readFixture(t, stem+".prj")}
 }
 
 // parseNumbers returns the coordinates of compiled closures in order of size, because the formats orient rings differently.
@@ -139,7 +147,8 @@ func TestEveryFormOfAFloodExtentCompilesAlike(t *testing.T) {
 	layers := map[string]*roadmap.Layer{
 		"KML": requireLayer(t, readFixture(t, "flood.kml"), closuresRole),
 		"KMZ": requireLayer(t, makeArchive(map[string][]byte{
-			"doc.kml": []byte("<kml><NetworkLink><Link><href>layers/flood.kml</href></Link></NetworkLink></kml>"), "layers/flood.kml": readFixture(t, "flood.kml"),
+			"doc.kml":          []byte("<kml><NetworkLink><Link><href>layers/flood.kml</href></Link></NetworkLink></kml>"),
+			"layers/flood.kml": readFixture(t, "flood.kml"),
 		}), closuresRole),
 	}
 	for _, stem := range []string{"flood-degrees", "flood-utm", "flood-mercator"} {
@@ -151,19 +160,24 @@ func TestEveryFormOfAFloodExtentCompilesAlike(t *testing.T) {
 	}
 	for name, layer := range layers {
 		numbers, structure := parseNumbers(t, layer)
-		if structure != expectedStructure || !slices.EqualFunc(numbers, expectedNumbers, func(a, b float64) bool { return math.Abs(a-b) < 1.5e-7 }) {
+		if structure != expectedStructure || !slices.EqualFunc(numbers, expectedNumbers, func(a, b float64) bool {
+			return math.Abs(a-b) < 1.5e-7
+		}) {
 			t.Errorf("%s gave %s with %v; expected %s with %v", name, structure, numbers, expectedStructure, expectedNumbers)
 		}
 	}
 }
 
 func TestUnmarkedExtentNeedsItsRole(t *testing.T) {
-	for _, content := range [][]byte{readFixture(t, "flood.kml"), readFixture(t, "flood.geojson"), makeArchive(readShapefile(t, "flood-utm"))} {
+	for _, content := range [][]byte{readFixture(t, "flood.kml"), readFixture(t, "flood.geojson"),
+		makeArchive(readShapefile(t, "flood-utm"))} {
 		_, err := Compile(content, roadmap.Options{})
-		if _, isQuestion := errors.AsType[*roadmap.QuestionError](err); !isQuestion || !strings.Contains(err.Error(), "--role closures") {
+		if _, isQuestion := errors.AsType[*roadmap.QuestionError](err); !isQuestion ||
+			!strings.Contains(err.Error(), "--role closures") {
 			t.Errorf("%.40q gave %v; expected a question about its role", content, err)
 		}
-		expectRefusal(t, content, roadmap.Options{Role: roadmap.RoleRoads, Ignore: []string{"geometry"}}, "the layer has no road")
+		expectRefusal(t, content, roadmap.Options{Role: roadmap.RoleRoads, Ignore: []string{"geometry"}},
+			"the layer has no road")
 	}
 }
 
@@ -198,14 +212,17 @@ func TestWhatCannotBeReadIsRefused(t *testing.T) {
 
 func TestClosuresAreComparedWithTheRoads(t *testing.T) {
 	options := roadmap.Options{Roads: [][]byte{requireLayer(t, readFixture(t, "village.osm.pbf"), roadmap.Options{}).Content}}
-	if layer, err := roadmap.CompilePoint(-19.6003, 34.705, 0, options); err != nil || !slices.Equal(layer.Summary.BlockedRoads, []string{"Rua da Ponte"}) {
+	if layer, err := roadmap.CompilePoint(-19.6003, 34.705, 0, options); err != nil ||
+		!slices.Equal(layer.Summary.BlockedRoads, []string{"Rua da Ponte"}) {
 		t.Errorf("a point 33 m from a road gave %+v and %v", layer, err)
 	}
 	if layer, err := roadmap.CompilePoint(-19.61, 34.705, 100, options); err != nil || len(layer.Notices) != 1 {
 		t.Errorf("a circle beside the roads gave %+v and %v; expected a notice", layer, err)
 	}
-	for message, position := range map[string][2]float64{"more than 50 m from every road": {-19.601, 34.705}, "swapped": {34.705, -19.6}, "not in WGS 84": {91, 0}} {
-		if _, err := roadmap.CompilePoint(position[0], position[1], 0, options); err == nil || !strings.Contains(err.Error(), message) {
+	for message, position := range map[string][2]float64{"more than 50 m from every road": {-19.601, 34.705},
+		"swapped": {34.705, -19.6}, "not in WGS 84": {91, 0}} {
+		if _, err := roadmap.CompilePoint(position[0], position[1], 0, options); err == nil ||
+			!strings.Contains(err.Error(), message) {
 			t.Errorf("%v gave %v; expected %q", position, err, message)
 		}
 	}
@@ -213,7 +230,8 @@ func TestClosuresAreComparedWithTheRoads(t *testing.T) {
 
 func TestOtherFilesAreNoMaps(t *testing.T) {
 	for _, content := range [][]byte{
-		nil, []byte("site,item\n"), []byte(`{"features":["fast"],"name":"x"}`), []byte("<html><osmosis/></html>"), []byte("\xff\xd8\xff\xe0"),
+		nil, []byte("site,item\n"), []byte(`{"features":["fast"],"name":"x"}`), []byte("<html><osmosis/></html>"),
+		[]byte("\xff\xd8\xff\xe0"),
 		compress([]byte("site,item\n")), makeArchive(map[string][]byte{"xl/workbook.xml": {1}}),
 	} {
 		if IsMap(content) {

@@ -160,7 +160,8 @@ func (p *pbfReader) readBlob(input io.Reader) (kind string, block []byte, err er
 	if err == nil {
 		block, err = io.ReadAll(io.LimitReader(p.limitSize(unpacked), int64(min(rawSize, maxBlobSize))+1))
 	}
-	if err == nil && uint64(len(block)) > min(rawSize, maxBlobSize) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+	if err == nil && uint64(len(block)) > min(rawSize, maxBlobSize) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, io.EOF) {
 		err = errMalformedPBF
 	}
 	return kind, block, err
@@ -171,7 +172,8 @@ func checkPBFHeader(block []byte) error {
 	err := header.parse(block)
 	for _, feature := range header.fields[4] {
 		if name := string(feature); name != "OsmSchema-V0.6" && name != "DenseNodes" {
-			return fmt.Errorf("the file requires the feature %.40q; expected an extract of the current map, without history", name)
+			return fmt.Errorf("the file requires the feature %.40q; expected an extract of the current map, without history",
+				name)
 		}
 	}
 	return err
@@ -187,7 +189,8 @@ func (p *pbfReader) readBlock(data []byte) error {
 	for _, text := range table.fields[1] {
 		p.strings = append(p.strings, string(text))
 	}
-	p.granularity, p.latitudeOffset, p.longitudeOffset = int64(block.getUint(17, 100)), int64(block.getUint(19, 0)), int64(block.getUint(20, 0))
+	p.granularity, p.latitudeOffset, p.longitudeOffset = int64(block.getUint(17, 100)), int64(block.getUint(19, 0)),
+		int64(block.getUint(20, 0))
 	for _, data := range block.fields[2] {
 		err = group.parse(data)
 		for index, readElement := range [...]func() error{p.readNode, p.readDenseNodes, p.readWay, p.readRelation} {
@@ -221,7 +224,8 @@ func (p *pbfReader) getString(index uint64) string {
 
 func (p *pbfReader) makePosition(longitude, latitude int64) geo.Position {
 	const nanodegreesPerUnit = 1e9 / geo.UnitsPerDegree
-	x, y := float64(p.longitudeOffset+p.granularity*longitude)/nanodegreesPerUnit, float64(p.latitudeOffset+p.granularity*latitude)/nanodegreesPerUnit
+	x, y := float64(p.longitudeOffset+p.granularity*longitude)/nanodegreesPerUnit,
+		float64(p.latitudeOffset+p.granularity*latitude)/nanodegreesPerUnit
 	p.isMalformed = p.isMalformed || math.Abs(x) > 180*geo.UnitsPerDegree || math.Abs(y) > 90*geo.UnitsPerDegree
 	return geo.Position{Longitude: int32(math.Round(x)), Latitude: int32(math.Round(y))}
 }
@@ -252,7 +256,8 @@ func (p *pbfReader) finishElement(hasTagFields bool) (err error) {
 func (p *pbfReader) readNode() error {
 	id, latitude, longitude := p.getColumn(1), p.getColumn(8), p.getColumn(9)
 	p.startElement("node", id.readDelta())
-	p.element.Nodes = append(p.element.Nodes, source.Node{ID: p.element.ID, Position: p.makePosition(longitude.readDelta(), latitude.readDelta())})
+	p.element.Nodes = append(p.element.Nodes, source.Node{ID: p.element.ID,
+		Position: p.makePosition(longitude.readDelta(), latitude.readDelta())})
 	return p.finishElement(true)
 }
 
@@ -260,7 +265,8 @@ func (p *pbfReader) readDenseNodes() (err error) {
 	ids, latitudes, longitudes, tags := p.getColumn(1), p.getColumn(8), p.getColumn(9), p.getColumn(10)
 	for len(ids.data) > 0 && err == nil {
 		p.startElement("node", ids.readDelta())
-		p.element.Nodes = append(p.element.Nodes, source.Node{ID: p.element.ID, Position: p.makePosition(longitudes.readDelta(), latitudes.readDelta())})
+		p.element.Nodes = append(p.element.Nodes, source.Node{ID: p.element.ID,
+			Position: p.makePosition(longitudes.readDelta(), latitudes.readDelta())})
 		for len(tags.data) > 0 && err == nil {
 			key := tags.readUint()
 			if key == 0 {
@@ -296,7 +302,8 @@ func (p *pbfReader) readRelation() error {
 	p.startElement("relation", int64(p.fields.getUint(1, 0)))
 	roles, ids, types := p.getColumn(8), p.getColumn(9), p.getColumn(10)
 	for len(ids.data) > 0 && !p.isMalformed {
-		member, memberType := source.Member{ID: ids.readDelta(), Role: strings.ToLower(strings.TrimSpace(p.getString(roles.readUint())))}, types.readUint()
+		member, memberType := source.Member{ID: ids.readDelta(),
+			Role: strings.ToLower(strings.TrimSpace(p.getString(roles.readUint())))}, types.readUint()
 		if member.IsNode = memberType == typeNode; memberType != typeRelation {
 			p.feature.Members = append(p.feature.Members, member)
 		}

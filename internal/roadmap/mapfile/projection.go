@@ -38,17 +38,20 @@ func parseProjection(definition string) (projection, error) {
 	}
 	isProjected := strings.HasPrefix(text, "projcs[") && unit == 1 && parameters["latitude_of_origin"] == 0
 	switch {
-	case text == "", datumPattern.MatchString(text) && strings.HasPrefix(text, "geogcs[") && math.Abs(unit-math.Pi/180) < 1e-9:
+	case text == "", datumPattern.MatchString(text) && strings.HasPrefix(text, "geogcs[") &&
+		math.Abs(unit-math.Pi/180) < 1e-9:
 		return func(x, y float64) (float64, float64) { return x, y }, nil
 	case !datumPattern.MatchString(text) || !isProjected:
 	case strings.Contains(text, `projection["transverse_mercator"`) && parameters["scale_factor"] > 0:
 		return func(x, y float64) (float64, float64) {
 			scale := parameters["scale_factor"]
-			longitude, latitude := invertTransverseMercator((x-parameters["false_easting"])/scale, (y-parameters["false_northing"])/scale)
+			longitude, latitude := invertTransverseMercator((x-parameters["false_easting"])/scale,
+				(y-parameters["false_northing"])/scale)
 			return math.Remainder(longitude+parameters["central_meridian"], 360), latitude
 		}, nil
 	case strings.Contains(text, `projection["mercator_auxiliary_sphere"`) &&
-		parameters["central_meridian"] == 0 && parameters["false_easting"] == 0 && parameters["false_northing"] == 0 && parameters["standard_parallel_1"] == 0:
+		parameters["central_meridian"] == 0 && parameters["false_easting"] == 0 && parameters["false_northing"] == 0 &&
+		parameters["standard_parallel_1"] == 0:
 		return func(x, y float64) (float64, float64) {
 			return x / semiMajorAxis * 180 / math.Pi, math.Atan(math.Sinh(y/semiMajorAxis)) * 180 / math.Pi
 		}, nil

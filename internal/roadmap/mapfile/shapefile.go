@@ -68,7 +68,8 @@ func (f *fileReader) readShapefile(directory fs.FS, name string) error {
 		return fmt.Errorf("%.80s has no .prj file, so its datum is unknown; add that file, or answer with --ignore crs if the positions are WGS 84 degrees", name)
 	case tableData == nil && f.options.Role != roadmap.RoleClosures:
 		return fmt.Errorf("%.80s has no .dbf file, so its properties are unknown; add that file, or answer with --role closures if all geometries block", name)
-	case len(shapes) < shapefileHeaderSize || string(shapes[:4]) != shapefileCode || 2*int64(binary.BigEndian.Uint32(shapes[24:])) > int64(len(shapes)):
+	case len(shapes) < shapefileHeaderSize || string(shapes[:4]) != shapefileCode ||
+		2*int64(binary.BigEndian.Uint32(shapes[24:])) > int64(len(shapes)):
 		return fmt.Errorf("%.80s is truncated or no shapefile", name)
 	}
 	project, projectionErr := parseProjection(string(definition))
@@ -79,7 +80,8 @@ func (f *fileReader) readShapefile(directory fs.FS, name string) error {
 	}
 	var feature source.Feature
 	index := 0
-	for records := shapes[shapefileHeaderSize:max(shapefileHeaderSize, 2*int64(binary.BigEndian.Uint32(shapes[24:])))]; len(records) > 0; index++ {
+	for records := shapes[shapefileHeaderSize:max(shapefileHeaderSize,
+		2*int64(binary.BigEndian.Uint32(shapes[24:])))]; len(records) > 0; index++ {
 		feature.Reset(source.Location{Document: f.DocumentCount, Index: index})
 		if len(records) < 8 || 8+2*int64(binary.BigEndian.Uint32(records[4:])) > int64(len(records)) {
 			return feature.WrapError(errMalformedShape)
@@ -140,7 +142,8 @@ func addShape(feature *source.Feature, record []byte, project projection) error 
 	for index := range positions {
 		pair := coordinates[index*positionSize:]
 		var err error
-		positions[index], err = geo.MakePosition(project(math.Float64frombits(binary.LittleEndian.Uint64(pair)), math.Float64frombits(binary.LittleEndian.Uint64(pair[8:]))))
+		positions[index], err = geo.MakePosition(project(math.Float64frombits(binary.LittleEndian.Uint64(pair)),
+			math.Float64frombits(binary.LittleEndian.Uint64(pair[8:]))))
 		if err != nil {
 			return err
 		}
@@ -197,13 +200,16 @@ func parseTable(data []byte) (*table, error) {
 	}
 	recordCount, headerSize := int64(binary.LittleEndian.Uint32(data[4:])), int(binary.LittleEndian.Uint16(data[8:]))
 	t := &table{recordCount: int(recordCount), recordSize: int(binary.LittleEndian.Uint16(data[10:]))}
-	if headerSize < tableHeaderSize || t.recordSize == 0 || int64(headerSize)+recordCount*int64(t.recordSize) > int64(len(data)) {
+	if headerSize < tableHeaderSize || t.recordSize == 0 ||
+		int64(headerSize)+recordCount*int64(t.recordSize) > int64(len(data)) {
 		return nil, errMalformed
 	}
 	offset := 1 // after the mark of a deleted record
-	for fields := data[tableHeaderSize:headerSize]; len(fields) >= tableHeaderSize && fields[0] != '\r'; fields = fields[tableHeaderSize:] {
+	for fields := data[tableHeaderSize:headerSize]; len(fields) >= tableHeaderSize &&
+		fields[0] != '\r'; fields = fields[tableHeaderSize:] {
 		name, _, _ := bytes.Cut(fields[:11], []byte{0})
-		t.columns, offset = append(t.columns, tableColumn{decodeText(name), offset, int(fields[16]), fields[11] == 'C'}), offset+int(fields[16])
+		t.columns, offset = append(t.columns, tableColumn{decodeText(name), offset, int(fields[16]), fields[11] == 'C'}),
+			offset+int(fields[16])
 	}
 	if t.records = data[headerSize:]; offset > t.recordSize {
 		return nil, errMalformed
@@ -229,7 +235,8 @@ func (t *table) addTags(feature *source.Feature, index int) (isDeleted bool, err
 		if isNull := !column.isText && (strings.Trim(value, "*?") == "" || value == "00000000"); isNull {
 			continue
 		}
-		if !column.isText && strings.Contains(value, ".") && !strings.ContainsAny(value, "eE") { // a number is padded, as in 120.000
+		if !column.isText && strings.Contains(value, ".") &&
+			!strings.ContainsAny(value, "eE") { // a number is padded, as in 120.000
 			value = strings.TrimSuffix(strings.TrimRight(value, "0"), ".")
 		}
 		err = cmp.Or(err, feature.AddTag(column.name, value))

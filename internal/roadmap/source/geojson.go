@@ -21,7 +21,8 @@ var geometryTypes = map[string]struct {
 
 // equivalentCRSCodes are WGS 84, and the geographic systems that differ from it by at most about 2 m:
 // ETRS89, NAD83, GDA94, GDA2020, NZGD2000, SIRGAS 2000 and Hartebeesthoek94.
-var equivalentCRSCodes = []string{"crs84", "crs84h", "84", "4326", "4979", "crs83", "4258", "4269", "4283", "7844", "4167", "4674", "4148"}
+var equivalentCRSCodes = []string{"crs84", "crs84h", "84", "4326", "4979", "crs83", "4258", "4269", "4283", "7844", "4167",
+	"4674", "4148"}
 
 // maxPointCount bounds the parts of a MultiPoint.
 const maxPointCount = 50_000
@@ -67,7 +68,8 @@ func (r *Reader) readCRS() error {
 			name = member.Value
 		}
 	}
-	if code := name[strings.LastIndexAny(name, ":/#")+1:]; err != nil || len(crs.Tags) == 0 || slices.Contains(equivalentCRSCodes, code) {
+	if code := name[strings.LastIndexAny(name, ":/#")+1:]; err != nil || len(crs.Tags) == 0 ||
+		slices.Contains(equivalentCRSCodes, code) {
 		return err
 	}
 	return fmt.Errorf(`the member "crs" is %.80q; expected WGS 84. Convert the file with `+"`ogr2ogr -t_srs EPSG:4326 NEW.geojson FILE`", name)
@@ -97,7 +99,8 @@ func (r *Reader) readGeometry(f *Feature) error {
 	case err != nil || strings.EqualFold(typeName, "GeometryCollection") && depth < 0:
 		return err
 	case !isKnown:
-		return fmt.Errorf(`the geometry type is %.40q; expected Point, LineString, Polygon or a Multi form with "coordinates"`, typeName)
+		return fmt.Errorf(`the geometry type is %.40q; expected Point, LineString, Polygon or a Multi form with "coordinates"`,
+			typeName)
 	case depth < 0:
 		return errors.New(`the geometry has no "coordinates"`)
 	case depth != 0 && depth != geometryType.depth:

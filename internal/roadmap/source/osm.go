@@ -34,7 +34,8 @@ type Node struct {
 
 // osmState has the elements that later ones may refer to.
 type osmState struct {
-	// nodes are those of the current document, in chunks of nodeChunkSize, because one growing array would need twice the memory.
+	// nodes are those of the current document, in chunks of nodeChunkSize, because one growing array would need twice
+	// the memory.
 	nodes      [][]Node
 	isUnsorted bool
 	sortCount  int
@@ -96,7 +97,8 @@ func (r *Reader) addNode(node Node, isUsed bool) error {
 	}
 	if last < 0 || len(s.nodes[last]) >= nodeChunkSize {
 		if len(s.nodes)*nodeChunkSize >= r.MaxNodeCount {
-			return fmt.Errorf("the document has more than %d nodes; import a smaller area with `ceres map import --bbox`", r.MaxNodeCount)
+			return fmt.Errorf("the document has more than %d nodes; import a smaller area with `ceres map import --bbox`",
+				r.MaxNodeCount)
 		}
 		s.nodes, last = append(s.nodes, make([]Node, 0, nodeChunkSize)), last+1
 	}
@@ -128,7 +130,9 @@ func (s *osmState) sortNodes() {
 // findNode returns the position of a node, or Missing. The nodes must be sorted.
 func (s *osmState) findNode(id int64) geo.Position {
 	delete(s.bareNodes, id)
-	chunk, _ := slices.BinarySearchFunc(s.nodes, id, func(nodes []Node, id int64) int { return compareNodeID(nodes[len(nodes)-1], id) })
+	chunk, _ := slices.BinarySearchFunc(s.nodes, id, func(nodes []Node, id int64) int {
+		return compareNodeID(nodes[len(nodes)-1], id)
+	})
 	if chunk < len(s.nodes) {
 		if index, isFound := slices.BinarySearchFunc(s.nodes[chunk], id, compareNodeID); isFound {
 			return s.nodes[chunk][index].Position

@@ -198,7 +198,8 @@ func (r *Reader) readMemberships() error {
 			}
 			return r.readProperty(&item, name)
 		})
-		if strings.HasPrefix(cmp.Or(item.Tags.GetValue("type"), "restriction"), "restriction") && r.Sink.NeedsRelation(item.Tags) {
+		if strings.HasPrefix(cmp.Or(item.Tags.GetValue("type"), "restriction"), "restriction") &&
+			r.Sink.NeedsRelation(item.Tags) {
 			r.osm.memberships = append(r.osm.memberships, item.Tags)
 			return errors.Join(err, r.countMembers(1))
 		}
@@ -213,7 +214,8 @@ func (r *Reader) addMemberships(f *Feature) error {
 		id = Tags{{Key: "@id", Value: f.Tags.GetValue("id")}}.GetOSMID()
 	}
 	for _, part := range f.Parts {
-		if positions := f.GetPositions(part); id != 0 && len(positions) > 1 && (len(s.memberships) > 0 || f.Tags.GetRoadClass() != "") {
+		if positions := f.GetPositions(part); id != 0 && len(positions) > 1 &&
+			(len(s.memberships) > 0 || f.Tags.GetRoadClass() != "") {
 			s.storeWay(id, positions)
 		}
 	}
@@ -232,7 +234,8 @@ func (r *Reader) addMemberships(f *Feature) error {
 				s.relationIndexes = map[string]int{}
 			}
 			index, s.relationIndexes[tags.GetValue("rel")] = len(s.relations), len(s.relations)
-			s.relations = append(s.relations, relation{header: appendHeader(nil, &Feature{Location: Location{f.Location.Document, max(0, f.Location.Index)}, Tags: tags, IsOSM: true})})
+			s.relations = append(s.relations, relation{header: appendHeader(nil,
+				&Feature{Location: Location{f.Location.Document, max(0, f.Location.Index)}, Tags: tags, IsOSM: true})})
 		}
 		s.relations[index].members = append(s.relations[index].members, member)
 	}

@@ -43,7 +43,8 @@ func appendHeader(data []byte, f *Feature) []byte {
 	if f.IsOSM {
 		origin = 1
 	}
-	data = binary.AppendUvarint(binary.AppendUvarint(append(data, origin), uint64(f.Location.Document)), uint64(f.Location.Index))
+	data = binary.AppendUvarint(binary.AppendUvarint(append(data, origin), uint64(f.Location.Document)),
+		uint64(f.Location.Index))
 	data = binary.AppendUvarint(geo.AppendBytes(data, f.Name), uint64(len(f.Tags)))
 	for _, tag := range f.Tags {
 		data = geo.AppendBytes(geo.AppendBytes(data, tag.Key), tag.Value)

@@ -52,7 +52,8 @@ func decodeXML(text string) (tokens []string, isSupported bool) {
 			}
 		}
 		if err != nil {
-			return tokens, errors.Is(err, io.EOF) && !strings.ContainsAny(text, ":\r") && !strings.Contains(text, "&#0") && !strings.Contains(text, "&#x0")
+			return tokens, errors.Is(err, io.EOF) && !strings.ContainsAny(text, ":\r") && !strings.Contains(text, "&#0") &&
+				!strings.Contains(text, "&#x0")
 		}
 	}
 }
@@ -69,7 +70,8 @@ func FuzzXMLScannerAgreesWithTheStandardLibrary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		tokens, err := scanXML(text)
-		if expected, isSupported := decodeXML(text); isSupported && (!errors.Is(err, io.ErrUnexpectedEOF) || !slices.Equal(tokens, expected)) {
+		if expected, isSupported := decodeXML(text); isSupported &&
+			(!errors.Is(err, io.ErrUnexpectedEOF) || !slices.Equal(tokens, expected)) {
 			t.Errorf("%q gave %q and %v; expected %q", text, tokens, err, expected)
 		}
 	})
