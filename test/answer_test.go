@@ -124,3 +124,35 @@ func TestWebPageAsksTheQuestionsOfTally(t *testing.T) {
 	page.waitForText(newestCard, "what a person has said does not count in row 3")
 	u.requireSum(0, "100")
 }
+
+func TestChangedAnswerTakesItsSheetsOutOfTheSum(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	headquarters, crew := users[0], users[1]
+	path := writeFile(t, t.TempDir(), "riverside.csv", formatSwahiliSheet("Riverside", 20))
+	firstID, _ := crew.sendFile(3, "hilltop.csv", formatSwahiliSheet("Hilltop", 100), "submit", "tally")
+	crew.runCeres(0, "answer", firstID, "--answer=column:hali=ignore")
+	secondID, _, _ := strings.Cut(crew.runCeres(0, "submit", "tally", path).stdout, "\t")
+	headquarters.requireSum(0, "1920")
+
+	headquarters.runCeres(0, append([]string{"answer", path, "--change"}, swahiliAnswers...)...)
+	requireContains(t, headquarters.runCeres(7, "sum").stderr, "has since been changed")
+	// The mesh has kept only the file that had a question.
+	requireContains(t, headquarters.runCeres(5, "answer").stderr, "add the file")
+	headquarters.requireSum(7, "100")
+	headquarters.sendFile(2, "other.csv", formatSwahiliSheet("Riverside", 21), "answer", secondID)
+	headquarters.runCeres(0, "answer", secondID, path)
+	headquarters.requireSum(0, "120")
+
+	// A person who has seen no answer gives another one.
+	nodeClient, err := client.Open(crew.dataDirectory)
+	requireNoError(t, err)
+	request := client.QuestionRequest{Content: []byte(formatSwahiliSheet("Lakeside", 1)), Answers: []string{"status:hali:mbovu=count"}}
+	disputed, err := nodeClient.AnswerQuestions(t.Context(), request)
+	requireNoError(t, err)
+	requireEqual(t, disputed.HasOpenQuestion(), true)
+	requireContains(t, headquarters.runCeres(7, "sum").stderr, "another person has answered otherwise")
+	requireContains(t, headquarters.runCeres(3, "answer", path).stderr, "one of the answers that disagree")
+	headquarters.runCeres(0, "answer", path, "--answer=status:hali:mbovu=skip")
+	headquarters.requireSum(0, "120")
+}
