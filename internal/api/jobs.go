@@ -99,7 +99,8 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 }
 
 func newSpecMismatch(existing *client.Job, submitted client.Spec, parameterDifference string) error {
-	difference, remedy := "input", "correct a sheet with `ceres correct`, and submit any other job under a new ID"
+	difference, remedy := "input", "correct a sheet with `ceres correct`, and submit any other job under a new ID; "+
+		"in sums and merged tables, the ID with /revision-2 appended replaces it"
 	if existing.Spec.Program != submitted.Program {
 		difference = "program"
 	}
