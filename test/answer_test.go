@@ -87,6 +87,17 @@ func TestAnswerHoldsOnEveryDevice(t *testing.T) {
 	requireContains(t, headquarters.runCeres(7, "answer", id, "--answer=status:hali:mbovu=count").stderr, "add --change")
 }
 
+func TestJobWithItsOwnIDTakesAnswersAsArguments(t *testing.T) {
+	t.Parallel()
+	u, path := startSingleNode(t), writeFile(t, t.TempDir(), "stock.csv", formatSwahiliSheet("Hilltop", 100))
+	const asStatus = "--answers=column:hali=status,status:hali:nzuri=count,status:hali:mbovu=skip"
+	requireContains(t, u.runCeres(0, "run", "tally", path, "--id", "own/1", "--", asStatus).stdout, "Hilltop,Rice,100,kg")
+	u.requireSum(0, "100", "--prefix", "own/")
+	u.runCeres(0, "run", "tally", path, "--id", "own/2", "--", "--answers=column:hali=ignore")
+	u.runCeres(7, "sum", "--prefix", "own/")
+	requireContains(t, u.runCeres(2, "run", "tally", path, "--", asStatus).stderr, "only with --id")
+}
+
 func TestRunningLogCountsEachDayOnce(t *testing.T) {
 	t.Parallel()
 	u := startSingleNode(t)

@@ -75,7 +75,7 @@ func (s *Server) loadSentFile(ctx context.Context, id string, content []byte) (s
 	}
 	var isStored bool
 	if file.Content, isStored, err = s.sheets.Templates.LoadInput(ctx, job.Spec.Input.Digest); err == nil && !isStored {
-		err = newError(client.CodeNotFound, "the mesh keeps only the files that had a question when they were sent, and not that of %q; add the file",
+		err = newError(client.CodeNotFound, "the mesh has not kept the file of %q; add the file",
 			sent.ID)
 	}
 	return sent, file, err

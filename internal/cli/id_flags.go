@@ -3,6 +3,7 @@ package cli
 import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/template"
 )
 
 // idFlags choose the ID of a submitted job.
@@ -18,10 +19,11 @@ type idFlags struct {
 
 // selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.
 func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool, parameters *client.Parameters) (bool, error) {
-	if builtinName == sheet.ProgramName && parameters.HasProgramParameters() {
-		return false, newUsageError("%s takes no --env, --shared or arguments after --", sheet.ProgramName)
-	}
 	areSheets := builtinName == sheet.ProgramName && f.ID == "" && !f.RandomID && !hasPrefix
+	if areSheets && parameters.HasProgramParameters() || builtinName == sheet.ProgramName && !template.AreOptions(parameters) {
+		return false, newUsageError("%s takes no --env or --shared, and its arguments only with --id or --prefix; a sheet gets those of `ceres answer`",
+			sheet.ProgramName)
+	}
 	if !areSheets && f.makeSheetOptions("") != (client.SheetOptions{}) {
 		return false, newUsageError("--day, --add, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -83,9 +84,11 @@ func CheckParameters(program model.Digest, parameters *client.Parameters) error 
 	if err != nil {
 		return newError(client.CodeInvalidRequest, "%v", err)
 	}
-	// Sums tell sheets apart by their input alone.
-	if programs.FindName(program.String()) == sheetProgramName {
-		return newError(client.CodeInvalidRequest, "%s takes no arguments, environment variables or shared inputs; send the sheet as the input", sheetProgramName)
+	// Sums tell sheets apart by their input, and a variable holds the event of a sheet.
+	if programs.FindName(program.String()) == sheetProgramName && !template.AreOptions(parameters) {
+		return newError(client.CodeInvalidRequest,
+			"%s takes no environment variables or shared inputs, and only the arguments --answers=, --for-day= and --deliveries; send the sheet as the input",
+			sheetProgramName)
 	}
 	for _, reference := range parameters.SharedInputs {
 		if !isDigest(reference) && err == nil {

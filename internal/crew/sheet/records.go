@@ -102,7 +102,8 @@ func (r *Records) addJob(job *legacy.Job, environment map[string]string, sharedI
 	case isEvent:
 		r.addEvent(job)
 	default:
-		if !isTally { // the input alone decides which jobs are copies only for the releases of tally
+		// The input alone decides which jobs are copies only for the releases of tally, and not if a submitter has given its own answers.
+		if !isTally || job.Sent == nil && len(job.Arguments) > 0 {
 			job.ContentKey = resolver.HashKey(job.ContentKey, job.OutputDigest, fmt.Sprintf("%q %q %s", job.Arguments, environment, sharedInputs))
 		}
 		r.parsed.AddJob(&job.Job)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/supply"
 )
 
@@ -139,4 +140,11 @@ func (a *Answers) Check(arguments []string) string {
 		}
 	}
 	return ""
+}
+
+// AreOptions reports whether parameters has nothing but the arguments that tally reads.
+func AreOptions(parameters *client.Parameters) bool {
+	return len(parameters.Environment)+len(parameters.SharedInputs) == 0 && !slices.ContainsFunc(parameters.Arguments, func(argument string) bool {
+		return supply.ParseOptions([]string{argument}).FormatArguments() == nil
+	})
 }
