@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/programs"
@@ -19,6 +20,7 @@ type camp struct {
 	network        *fieldNetwork
 	router         namespace
 	bridge, subnet string
+	ruleset        string
 	deviceCount    int
 }
 
@@ -33,11 +35,8 @@ func (n *fieldNetwork) addBridge() (name string) {
 // addCamp masquerades subnet, such as 192.168.1, as publicHost. The router drops unsolicited packets.
 func (n *fieldNetwork) addCamp(subnet, publicHost, masqueradeFlags string, preroutingRules ...string) *camp {
 	n.t.Helper()
-	c := &camp{network: n, router: createNamespace(n.t), bridge: n.addBridge(), subnet: subnet}
-	n.attachInterface(c.router, 0, "bridge0", publicHost)
-	n.attachInterface(c.router, 1, c.bridge, subnet+".1")
-	requireNoError(n.t, c.router.newCommand("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward").Run())
-	c.router.loadRuleset(n.t, fmt.Sprintf(`table ip nat {
+	c := &camp{network: n, bridge: n.addBridge(), subnet: subnet}
+	c.ruleset = fmt.Sprintf(`table ip nat {
 		chain prerouting { type nat hook prerouting priority -100;
 			%s
 		}
@@ -45,8 +44,24 @@ func (n *fieldNetwork) addCamp(subnet, publicHost, masqueradeFlags string, prero
 		chain input { type filter hook input priority 0; iifname eth0 ct state new drop; }
 		chain forward { type filter hook forward priority 0; ct status dnat accept; iifname eth0 ct state new drop; }
 	}
-	`, strings.Join(preroutingRules, "\n"), masqueradeFlags))
+	`, strings.Join(preroutingRules, "\n"), masqueradeFlags)
+	c.restartRouter(publicHost)
 	return c
+}
+
+// restartRouter replaces the router by one without mappings.
+func (c *camp) restartRouter(publicHost string) {
+	n := c.network
+	n.t.Helper()
+	if c.router != "" {
+		requireNoError(n.t, c.router.configure("link delete eth0", "link delete eth1"))
+	}
+	c.router = createNamespace(n.t)
+	c.router.loadRuleset(n.t, c.ruleset)
+	n.attachInterface(c.router, 0, "bridge0", publicHost)
+	n.attachInterface(c.router, 1, c.bridge, c.subnet+".1")
+	requireNoError(n.t, c.router.configure("link set eth1 address 02:00:00:00:00:01")) // The devices' ARP entries stay valid.
+	requireNoError(n.t, c.router.newCommand("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward").Run())
 }
 
 // startDevice starts a node at SUBNET.10, SUBNET.11 and so on.
@@ -171,6 +186,62 @@ func TestChainOfSubnetsFormsOneMesh(t *testing.T) {
 	}
 	for _, d := range devices {
 		d.startNode(executable, nil, nil)
+	}
+	waitForMesh(t, "a restart of all", devices)
+}
+
+func TestCampsOnOneSubnetAreDifferentSites(t *testing.T) {
+	network := newFieldNetwork(t)
+	devices := network.startMesh(1)
+	for _, publicHost := range []string{"192.0.2.201", "192.0.2.202"} {
+		c := network.addCamp("192.168.1", publicHost, "")
+		devices = append(devices, c.startDevice("--peer", "192.0.2.1:7420"), c.startDevice())
+	}
+	waitForMesh(t, "the start", devices)
+	waitUntil(t, "each camp is one site", func() bool {
+		var sites []string
+		for _, d := range devices {
+			sites = append(sites, devices[0].findPeer(d).Site)
+		}
+		return sites[1] == sites[2] && sites[3] == sites[4] && len(slices.Compact(slices.Sorted(slices.Values(sites)))) == 3
+	})
+	// Both NATs preserve ports, so the camps punch a hole. It outlasts the only device that they can contact.
+	waitUntil(t, "the camps have a direct path", func() bool {
+		requireCommits(t, fmt.Sprint(time.Now().UnixNano()), devices[1:])
+		return !slices.ContainsFunc(devices[1:3], func(d *fieldDevice) bool {
+			return d.findPeer(devices[3]).RelayID == devices[0].getStatus().DeviceID
+		})
+	})
+	killProcess(devices[0].process)
+	waitForMesh(t, "the end of the public device", devices[1:])
+	devices[1].waitForProblem("no_reachable_device", client.SeverityWarning)
+}
+
+func TestCampsFindTheirNewPublicAddressesAfterARestart(t *testing.T) {
+	network := newFieldNetwork(t)
+	var devices []*fieldDevice
+	var camps []*camp
+	getFlags := func(index int) []string {
+		return []string{"--advertise", fmt.Sprintf("192.0.2.20%d:7420", index), "--peer", "192.0.2.200:7420"}
+	}
+	for index := range 3 {
+		subnet := fmt.Sprint("192.168.", index)
+		camps = append(camps, network.addCamp(subnet, fmt.Sprint("192.0.2.20", index), "", "iifname eth0 udp dport 7420 dnat to "+subnet+".10"))
+		devices = append(devices, camps[index].startDevice(getFlags(index)...))
+	}
+	waitForMesh(t, "the start", devices)
+	for index, c := range camps {
+		c.restartRouter(fmt.Sprint("192.0.2.21", index))
+		waitUntil(t, "another device remembers the new address", func() bool {
+			content, _ := os.ReadFile(filepath.Join(devices[(index+1)%3].dataDirectory, "peers"))
+			return bytes.Contains(content, fmt.Appendf(nil, "192.0.2.21%d:7420", index))
+		})
+	}
+	for _, d := range devices {
+		killProcess(d.process)
+	}
+	for index, d := range devices {
+		d.startNode(executable, getFlags(index), nil)
 	}
 	waitForMesh(t, "a restart of all", devices)
 }

@@ -23,7 +23,7 @@ type nodeCommand struct {
 	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
 	Name            string        `env:"CERES_NAME" placeholder:"NAME" help:"The device's name in peers and in the jobs that it sends; at most 32 bytes."`
-	Site            string        `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. Needed only where several camps share one address range."`
+	Site            string        `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. By default that is its subnet or, behind a NAT, its local network."`
 	StableAfter     time.Duration `env:"CERES_STABLE_AFTER" placeholder:"DURATION" help:"After one to two times this long in the mesh, hold up to ten times the mean share of the jobs. The default is 30m."`
 	NoDiscovery     bool          `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
 	API             string        `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`

@@ -15,7 +15,7 @@ type peersCommand struct{ clientFlags }
 func (*peersCommand) Help() string {
 	return `Shows the latest view that this device has installed. Without a majority, that view may be out of date.
 
-PATH is how this device sends to a member: direct, via the first relay, or none if nothing answers.
+Members with the same SITE number are in one camp. PATH is how this device sends to a member: direct, via the first relay, or none if nothing answers.
 
 Example:
 
@@ -31,7 +31,8 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		return console.PrintJSON(view)
 	}
 	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
-	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "PATH", "NAME"}}
+	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "SITE", "PATH", "NAME"}}
+	var sites []string
 	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
 		state := "member"
 		switch {
@@ -40,13 +41,16 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		case peer.Absent:
 			state = "absent"
 		}
+		if !slices.Contains(sites, peer.Site) {
+			sites = append(sites, peer.Site)
+		}
 		path := string(peer.Path)
 		if peer.Path == client.PathRelayed {
 			path = fmt.Sprintf("via %.8s", peer.RelayID)
 		}
 		rows = append(rows, []string{
 			peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed),
-			cmp.Or(peer.Version, "unknown"), strconv.Itoa(int(peer.MaxFeatureLevel)), state, cmp.Or(path, "-"), peer.Name,
+			cmp.Or(peer.Version, "unknown"), strconv.Itoa(int(peer.MaxFeatureLevel)), state, strconv.Itoa(1 + slices.Index(sites, peer.Site)), cmp.Or(path, "-"), peer.Name,
 		})
 	}
 	return console.printTable(rows)

@@ -28,6 +28,17 @@ func validateAddress(name, address string) error {
 type interfaceAddress struct {
 	ip             netip.Addr
 	interfaceIndex int
+	prefixLength   int
+}
+
+// listSubnets omits loopback and link-local subnets, which every device has.
+func listSubnets(assigned []interfaceAddress) (subnets []netip.Prefix) {
+	for _, address := range assigned {
+		if address.ip.IsGlobalUnicast() {
+			subnets = append(subnets, netip.PrefixFrom(address.ip, address.prefixLength))
+		}
+	}
+	return subnets
 }
 
 // guessAddress returns the local address that routes to one of peers, or else the best one of the first interfaces.
@@ -115,7 +126,7 @@ func listInterfaceAddresses() (addresses []interfaceAddress) {
 		for _, address := range assigned {
 			// A loopback interface may have a link-local address, as on macOS.
 			if prefix, err := netip.ParsePrefix(address.String()); err == nil && (candidate.Flags&net.FlagLoopback == 0 || !prefix.Addr().IsLinkLocalUnicast()) {
-				addresses = append(addresses, interfaceAddress{prefix.Addr(), candidate.Index})
+				addresses = append(addresses, interfaceAddress{prefix.Addr(), candidate.Index, prefix.Bits()})
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 func parseInterfaces(text string) (assigned []interfaceAddress) {
 	for index, addresses := range strings.Split(text, "|") {
 		for address := range strings.FieldsSeq(addresses) {
-			assigned = append(assigned, interfaceAddress{netip.MustParseAddr(address), index})
+			assigned = append(assigned, interfaceAddress{ip: netip.MustParseAddr(address), interfaceIndex: index})
 		}
 	}
 	return assigned

@@ -7,16 +7,22 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/datadir"
+	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-const peersHeaderFormat = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
+const (
+	peersHeaderFormat = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
+	// observedPrefix starts the line of a public address that no view lists.
+	observedPrefix = "@"
+)
 
 func encodePeers(addresses []string) []byte {
 	body := strings.Join(addresses, "\n") + "\n"
@@ -29,7 +35,7 @@ func decodePeers(content []byte) ([]string, error) {
 		return nil, fmt.Errorf("header is %.40q; expected %q", header, expected)
 	}
 	addresses := strings.Fields(body)
-	return addresses[:min(len(addresses), membership.MaxRememberedPeers)], nil
+	return addresses[:min(len(addresses), membership.MaxRememberedPeers+routing.MaxContactCount)], nil
 }
 
 // peerFile keeps some members' addresses outside the store, so that a device
@@ -40,6 +46,7 @@ type peerFile struct {
 
 	mutex     sync.Mutex
 	addresses []string
+	observed  []string
 	isValid   bool // the file exists and decodes, or is being written
 	isDirty   bool
 	isWriting bool
@@ -49,8 +56,16 @@ type peerFile struct {
 func loadPeerFile(directory *datadir.Directory, logger *slog.Logger) *peerFile {
 	file := &peerFile{directory: directory, logger: logger}
 	content, err := os.ReadFile(directory.GetPath(datadir.PeersName))
+	var lines []string
 	if err == nil {
-		file.addresses, err = decodePeers(content)
+		lines, err = decodePeers(content)
+	}
+	for _, line := range lines {
+		if address, isObserved := strings.CutPrefix(line, observedPrefix); isObserved {
+			file.observed = append(file.observed, address)
+		} else {
+			file.addresses = append(file.addresses, line)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("ignoring the remembered peers", "path", directory.GetPath(datadir.PeersName), "error", err)
@@ -62,7 +77,17 @@ func loadPeerFile(directory *datadir.Directory, logger *slog.Logger) *peerFile {
 func (f *peerFile) listAddresses() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.addresses
+	return slices.Concat(f.observed, f.addresses)
+}
+
+// updateObserved remembers the public addresses of other sites. None replaces nothing, since the device may be cut off.
+func (f *peerFile) updateObserved(addresses []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if slices.ContainsFunc(addresses, func(address string) bool { return !slices.Contains(f.observed, address) }) {
+		f.observed = addresses
+		f.startWrite()
+	}
 }
 
 // update remembers the members that follow self in ID order. It rewrites the
@@ -74,7 +99,12 @@ func (f *peerFile) update(members []*model.Member, self model.DeviceID) {
 	if f.isValid && !isStale {
 		return
 	}
-	f.addresses, f.isValid, f.isDirty = addresses, true, true
+	f.addresses, f.isValid = addresses, true
+	f.startWrite()
+}
+
+func (f *peerFile) startWrite() {
+	f.isDirty = true
 	if !f.isWriting {
 		f.isWriting = true
 		f.writer.Go(f.writeChanges)
@@ -85,7 +115,11 @@ func (f *peerFile) writeChanges() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for f.isDirty {
-		content := encodePeers(f.addresses)
+		lines := slices.Clone(f.addresses)
+		for _, address := range f.observed {
+			lines = append(lines, observedPrefix+address)
+		}
+		content := encodePeers(lines)
 		f.isDirty = false
 		f.mutex.Unlock()
 		err := atomicfile.Write(f.directory.GetPath(datadir.PeersName), content)

@@ -39,7 +39,9 @@ func (d *driver) followAddressChange(now time.Duration) {
 	}
 	current, _ := netip.ParseAddrPort(d.getAddress())
 	go func() {
-		ip := chooseAddress(current.Addr(), d.listReachedAddresses(), d.node.config.Peers, listInterfaceAddresses())
+		assigned := listInterfaceAddresses()
+		d.transport.SetSubnets(listSubnets(assigned))
+		ip := chooseAddress(current.Addr(), d.listReachedAddresses(), d.node.config.Peers, assigned)
 		d.loop.post(func() {
 			d.nextAddressCheck = d.getTime() + addressCheckInterval
 			// Loopback means that no network is up, and the old address may return.
@@ -67,6 +69,13 @@ func (d *driver) listReachedAddresses() (addresses []netip.Addr) {
 		addresses = append(addresses, ip)
 	}
 	return addresses
+}
+
+// adoptDetectedSite runs as a step. No site is detected before the core has sent a message.
+func (d *driver) adoptDetectedSite() {
+	if d.core != nil {
+		d.core.SetSite(d.transport.GetDetectedSite())
+	}
 }
 
 func (d *driver) setAddress(address string) {

@@ -690,7 +690,13 @@ class Peer(TypedDict):
     max_feature_level: NotRequired[int]
     """The highest level of that program."""
     name: NotRequired[str]
+    path: NotRequired[Literal["direct", "relayed", "none"]]
+    """How the node sends to a present peer."""
+    relay_id: NotRequired[str]
+    """The device ID of the first relay on a relayed path."""
     self: bool
+    site: NotRequired[str]
+    """An opaque ID that the peers of one site share."""
     speed: int
     """Sandbox speed score; 0 is unknown."""
     version: NotRequired[str]

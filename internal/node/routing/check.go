@@ -10,10 +10,10 @@ import (
 
 const (
 	// watchDelay is how long a relay may be silent after a datagram for it, before it is probed.
-	watchDelay = 150 * time.Millisecond
+	watchDelay = 100 * time.Millisecond
 	// A check fails after probeCount probes, which are at least minProbeInterval apart.
 	probeCount       = 4
-	minProbeInterval = 100 * time.Millisecond
+	minProbeInterval = 75 * time.Millisecond
 	// minCheckInterval bounds the share of a link that advertisements take.
 	minCheckInterval = 50 * time.Millisecond
 	// closingNoticeCount notices without a direct probe beside them show that their sender cannot reach this device.
@@ -50,6 +50,7 @@ type check struct {
 	helper      *path // relays the notices of a dormant router
 
 	nextCheckAt  time.Duration
+	heldUntil    time.Duration // see dormantHoldTime
 	failureCount int
 
 	// noticeCount notices have arrived since noticesSince, with no probe.
@@ -72,14 +73,15 @@ func (r *Router) takeCheckToken(now time.Duration) bool {
 }
 
 func (r *Router) startOptionalCheck(p *path, now time.Duration) {
-	if p.nextProbeAt == 0 && now >= p.nextCheckAt && (p.link != nil || r.takeCheckToken(now)) {
+	if p.nextProbeAt == 0 && now >= p.nextCheckAt && (r.isActive || now >= p.heldUntil) && (p.link != nil || r.takeCheckToken(now)) {
 		r.startCheck(p, checkWithNotices, now)
 	}
 }
 
 // watchRelay makes sure that the failure of p, over which a datagram is relayed, is found within a second.
+// The last datagram of an exchange has no answer, so only a later one starts the watch.
 func (r *Router) watchRelay(p *path, now time.Duration) {
-	if p.nextProbeAt == 0 && (!p.isFailed || now >= p.nextCheckAt) {
+	if r.countUnanswered(p, now) >= watchDelay/2 && p.nextProbeAt == 0 && (!p.isFailed || now >= p.nextCheckAt) {
 		r.startCheck(p, checkIfSilent, now)
 	}
 }
@@ -123,10 +125,12 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 	if p.sentCount == 0 {
 		p.startedAt = now
 	}
-	r.sendProbes(p, now)
-	// A dormant router waits for one probe, because most checks end with it.
-	if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) {
-		r.sendNotice(p, now)
+	if peer := r.findPeer(p, now); peer != nil {
+		r.sendProbes(p, peer, now)
+		// A dormant router waits for one probe, because most checks end with it.
+		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) {
+			r.sendNotice(p, now)
+		}
 	}
 	p.sentCount++
 	p.nextProbeAt = now + max(minProbeInterval, p.roundTrip/2)
@@ -140,7 +144,7 @@ func (r *Router) failCheck(p *path, now time.Duration) {
 	if p.mode != checkWithNotices && p.provenAt > p.startedAt {
 		return // The peer still sends. If it hears nothing, it reports the failure itself.
 	}
-	if p.link == nil {
+	if p.link == nil || now-p.link.renewedAt > linkTimeout {
 		p.nextCheckAt = now + retryInterval<<min(p.failureCount, maxRetryDoublings)
 	}
 	p.failureCount++
@@ -150,65 +154,78 @@ func (r *Router) failCheck(p *path, now time.Duration) {
 func (r *Router) setFailed(p *path, isFailed bool, now time.Duration) {
 	if p.isFailed != isFailed {
 		p.isFailed = isFailed
-		if p.link != nil {
+		if p.link != nil && !p.link.isToLeaf {
 			r.recordLinkChange(now)
 		}
 	}
 }
 
 // sendProbes tries the address from which the peer was last heard and, unless that is likely to work, all others.
-func (r *Router) sendProbes(p *path, now time.Duration) {
-	peer := r.findPeer(p, now)
-	if peer == nil {
-		return
-	}
-	request := r.makeProbe(p, peer, now)
+func (r *Router) sendProbes(p *path, peer *model.Peer, now time.Duration) {
+	request := r.makeProbe(p)
 	request.timestamp = now
 	if p.link != nil {
 		r.fillUpdate(&request, p.link, now)
 	}
-	addresses := []string{peer.Address}
+	targets := []target{{address: peer.Address}}
 	if !p.isProven(now) || p.sentCount >= probeCount/2 {
-		addresses = r.appendAddresses(addresses, p.id)
+		targets = r.appendTargets(targets, p.id)
 	}
-	for index, address := range addresses {
-		if !slices.Contains(addresses[:index], address) {
-			target := *peer
-			target.Address = address
-			r.sendProbe(&target, &request)
+	for index, next := range targets {
+		if !slices.Contains(targets[:index], next) {
+			to := *peer
+			to.Address = next.address
+			r.sendProbe(&to, &request, next.usesSecondPort)
 		}
 	}
 }
 
-// appendAddresses adds the listed address of id and, behind a NAT, its public ones.
-func (r *Router) appendAddresses(addresses []string, id NodeID) []string {
+// target is one way to send a probe.
+type target struct {
+	address        string
+	usesSecondPort bool
+}
+
+// appendTargets adds the listed address of id and, behind a NAT, its public ones.
+func (r *Router) appendTargets(targets []target, id NodeID) []target {
+	member, subject := findMember(r.members, id), r.table.find(id)
 	var listed netip.AddrPort
-	if member := findMember(r.members, id); member != nil {
-		addresses = append(addresses, member.Address)
+	if member != nil {
+		targets = append(targets, target{address: member.Address})
 		listed, _ = netip.ParseAddrPort(member.Address)
 	}
-	if subject := r.table.find(id); subject != nil && subject.publicAddress.IsValid() {
-		addresses = append(addresses, subject.publicAddress.String())
-		// A NAT that preserves ports has chosen another only because two devices sent to one peer.
-		if listed.IsValid() {
-			addresses = append(addresses, netip.AddrPortFrom(subject.publicAddress.Addr(), listed.Port()).String())
+	hasSecondPort := r.secondPort != 0
+	switch {
+	case subject == nil || !subject.isClosed || subject.publicAddress.IsValid() && subject.publicAddress.Addr() == r.publicAddress.Addr():
+	case !subject.publicAddress.IsValid():
+		if member != nil {
+			targets = append(targets, target{member.Address, hasSecondPort}) // through a firewall
+		}
+	default:
+		// The NAT may map a port alike for all peers, preserve ports, or forward the listed one.
+		ip := subject.publicAddress.Addr()
+		targets = append(targets, target{address: subject.publicAddress.String()})
+		if subject.secondPort != 0 {
+			targets = append(targets, target{netip.AddrPortFrom(ip, subject.secondPort).String(), hasSecondPort})
+		}
+		if listed.IsValid() && !listed.Addr().IsPrivate() {
+			targets = append(targets, target{address: netip.AddrPortFrom(ip, listed.Port()).String()})
 		}
 	}
-	return addresses
+	return targets
 }
 
-func (r *Router) makeProbe(p *path, to *model.Peer, now time.Duration) probe {
-	message := probe{isActive: r.isActive, hasClosedDevice: r.hasClosedDevice, tableID: r.table.id}
-	message.isUplink = p.link != nil && p.link.isUplink
-	if to == p.peer && now-p.heardAt < proofLifetime {
-		message.observed, _ = netip.ParseAddrPort(to.Address)
+func (r *Router) makeProbe(p *path) probe {
+	return probe{
+		isActive: r.isActive, hasClosedDevice: r.hasClosedDevice, tableID: r.table.id, siteClaim: r.makeSiteClaim(),
+		isUplink: p.link != nil && p.link.isUplink, isLeaf: r.role == roleLeaf,
 	}
-	return message
 }
 
-func (r *Router) sendProbe(to *model.Peer, message *probe) {
+func (r *Router) sendProbe(to *model.Peer, message *probe, usesSecondPort bool) {
+	message.observed, _ = netip.ParseAddrPort(to.Address)
 	r.buffer = message.append(r.buffer[:0])
-	r.host.SendMessage(to, r.buffer)
+	r.host.SendMessage(to, r.buffer, usesSecondPort)
 }
 
 // HandleMessage processes a routing message, and reports whether it is well formed. from has its source address,
@@ -245,22 +262,23 @@ func (r *Router) handleProbe(p *path, from *model.Peer, local netip.Addr, messag
 	}
 	r.recordObservedAddress(message.observed, local, now)
 	if message.isReply {
-		r.handleReply(p, message, now)
+		r.handleReply(p, message, local, now)
 		return
 	}
 	p.probedAt, p.noticeCount = now, 0
 	if r.isActive {
 		r.handleUpdate(p, message, now)
 	}
-	reply := r.makeProbe(p, from, now)
+	reply := r.makeProbe(p)
 	reply.isReply, reply.isActive, reply.timestamp, reply.version = true, wasActive, message.timestamp, message.version
-	r.sendProbe(from, &reply)
+	reply.isAtOwnAddress = r.isOwnAddress(message.observed, local)
+	r.sendProbe(from, &reply, false)
 	if p.isFailed && now >= p.nextCheckAt {
 		r.startCheck(p, checkQuietly, now)
 	}
 }
 
-func (r *Router) handleReply(p *path, reply *probe, now time.Duration) {
+func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.Duration) {
 	if reply.timestamp > now || now-reply.timestamp > proofLifetime {
 		return // It answers an earlier process.
 	}
@@ -273,14 +291,15 @@ func (r *Router) handleReply(p *path, reply *probe, now time.Duration) {
 		p.nextProbeAt = 0
 	}
 	r.setFailed(p, false, now)
+	r.recordSiteClaim(p, reply, local, sample, now)
 	switch {
 	case !r.isActive:
 		if p.mode == checkWithNotices {
-			p.nextCheckAt = now + dormantHoldTime
+			p.heldUntil = now + dormantHoldTime
 		}
 	case p.link != nil:
 		r.recordAcknowledgment(p, reply, now)
-	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id):
+	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply.isLeaf):
 		// A peer that this probe has activated chooses its own uplinks, or a contact would list all its joiners.
 		r.addUplink(p, now)
 	}
@@ -288,7 +307,7 @@ func (r *Router) handleReply(p *path, reply *probe, now time.Duration) {
 
 // sendNotice tells the peer, through a relay, that this device is probing it without an answer.
 func (r *Router) sendNotice(p *path, now time.Duration) {
-	hop := r.findRelay(p.id, now)
+	hop, _ := r.findRelay(p.id, r.id, now)
 	if hop == nil || hop == p {
 		if p.helper == nil {
 			p.helper = r.chooseHelper(p, now)
@@ -315,13 +334,13 @@ func (r *Router) chooseHelper(p *path, now time.Duration) *path {
 func (r *Router) forwardNotice(to *model.Peer, header Header) {
 	if to != nil {
 		r.buffer = header.Append(append(r.buffer[:0], kindNotice))
-		r.host.SendMessage(to, r.buffer)
+		r.host.SendMessage(to, r.buffer, false)
 	}
 }
 
 func (r *Router) handleNotice(from *model.Peer, header Header, now time.Duration) {
 	if header.Destination != r.id {
-		if hop := r.findNextHop(header.Destination, now); hop != nil && header.HopLimit > 0 && hop.id != GetNodeID(from.Device) {
+		if hop := r.findNextHop(header.Destination, GetNodeID(from.Device), now); hop != nil && header.HopLimit > 0 && hop.id != GetNodeID(from.Device) {
 			header.HopLimit--
 			r.forwardNotice(r.findPeer(hop, now), header)
 		}
@@ -340,8 +359,14 @@ func (r *Router) handleNotice(from *model.Peer, header Header, now time.Duration
 		// The probes arrive, so the replies may not.
 		r.startOptionalCheck(p, now)
 	case p.noticeCount >= closingNoticeCount:
+		if r.isInOwnSite(p.id) {
+			r.isolatedUntil = now + closedTime
+		}
 		r.MarkClosed(now)
 	case r.isActive && p.nextProbeAt == 0 && r.takeCheckToken(now):
+		if now < r.closedUntil {
+			r.closedUntil = now + closedTime // The hole will hide the firewall from later notices.
+		}
 		// Probes from both ends at once open a path through two NATs or firewalls.
 		r.startCheck(p, checkQuietly, now)
 	}

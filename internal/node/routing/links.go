@@ -10,26 +10,20 @@ const (
 	keepaliveInterval = 4 * time.Second
 	linkTimeout       = 14 * time.Second
 
-	// A device keeps openUplinkCount uplinks to open devices, minUplinkCount to any, and one to each other site up to
-	// diverseUplinkCount. It exceeds those, up to maxUplinkCount, only to join two parts of the overlay.
-	minUplinkCount     = 2
-	openUplinkCount    = 3
-	diverseUplinkCount = 5
-	maxUplinkCount     = 24
-	maxLinkCount       = 8192
-
-	// Each exploration probes up to exploredCount recently heard devices, and as many of sampledCount random members.
-	exploredCount = 3
-	sampledCount  = 32
-	// Explorations are a tick apart, doubling up to maxExplorationDoublings times while nothing changes.
-	maxExplorationDoublings = 4
+	maxLinkCount = 8192
+	// pushIntervalPerLink paces a gateway's updates to its leaves, of which it may have thousands.
+	pushIntervalPerLink = 2 * time.Millisecond
 )
 
 // link is a path that keepalives hold open, and over which advertisements spread.
 type link struct {
 	// isUplink means that this device has chosen the link, sends its keepalives and advertises it.
-	isUplink bool
-	cost     uint8
+	isUplink      bool
+	isPeersUplink bool
+	// isToGateway means that the peer has been a gateway of this site, and is not known to have resigned.
+	isToGateway bool
+	isToLeaf    bool
+	cost        uint8
 	// renewedAt is the time of the latest keepalive, or of its reply.
 	renewedAt time.Duration
 	// The peer's table with tableID has this device's table up to acknowledgedVersion.
@@ -37,20 +31,13 @@ type link struct {
 	acknowledgedVersion uint64
 }
 
-type explorer struct {
-	nextAt        time.Duration
-	doublingCount int
-}
-
-func (e *explorer) resetBackoff() { *e = explorer{} }
-
 // computeCost counts a hop like 20 ms of round trip.
 func computeCost(roundTrip time.Duration) uint8 {
 	return uint8(min(1+roundTrip/(20*time.Millisecond), 100))
 }
 
 func (r *Router) addLink(p *path, isUplink bool, now time.Duration) {
-	p.link = &link{isUplink: isUplink, cost: computeCost(p.roundTrip), renewedAt: now}
+	p.link = &link{isUplink: isUplink, isToGateway: r.isOwnGateway(p.id), cost: computeCost(p.roundTrip), renewedAt: now}
 	r.links = append(r.links, p)
 	r.recordLinkChange(now)
 	r.startCheck(p, checkQuietly, now)
@@ -67,99 +54,57 @@ func (r *Router) recordLinkChange(now time.Duration) {
 }
 
 func (r *Router) maintainLinks(now time.Duration) {
-	previousCount := len(r.links)
-	r.links = slices.DeleteFunc(r.links, func(p *path) bool {
-		age := now - p.link.renewedAt
+	counts := r.countUplinks()
+	var ended []*path
+	for _, p := range r.links {
+		l := p.link
+		// The link to a dead gateway stays one to a gateway, or its leaves would advertise themselves until it ends.
+		l.isToGateway = r.isOwnGateway(p.id) || l.isToGateway && p.isFailed
+		l.isUplink = l.isUplink || l.isToGateway && r.role != roleGateway && counts.total < maxUplinkCount-gatewayCount
+		age, isRedundant := now-l.renewedAt, l.isUplink && r.isUplinkRedundant(p, counts)
 		switch {
-		case age > linkTimeout:
-			p.link = nil
+		case isRedundant && l.isPeersUplink:
+			l.isUplink = false
+		case age > linkTimeout && (!p.isFailed || !r.table.hasUplink(p.id, r.id)), isRedundant:
+			// While a silent peer's advertisement lists the link, this device must go on reporting its failure.
+			ended = append(ended, p)
 		case p.isFailed && now < p.nextCheckAt:
-		case p.isFailed, p.link.isUplink && age > keepaliveInterval, age > 2*keepaliveInterval:
+		case p.isFailed, l.isUplink && age > keepaliveInterval, age > 2*keepaliveInterval:
 			r.startCheck(p, checkQuietly, now)
+		case l.isToLeaf:
+			r.pushChanges(p, now)
 		}
-		return p.link == nil
-	})
-	if len(r.links) != previousCount {
+	}
+	for _, p := range ended {
+		if p.link.isUplink && !p.isFailed {
+			r.startCheck(p, checkQuietly, now) // The probe tells the peer.
+		}
+		r.removeLink(p, now)
+	}
+}
+
+func (r *Router) removeLink(p *path, now time.Duration) {
+	isToLeaf := p.link.isToLeaf
+	p.link, r.links = nil, slices.DeleteFunc(r.links, func(other *path) bool { return other == p })
+	if !isToLeaf {
 		r.recordLinkChange(now)
 	}
 }
 
-// uplinkCounts summarizes the uplinks. All but the total count only working ones.
-type uplinkCounts struct{ total, working, open int }
-
-func (r *Router) countUplinks() (counts uplinkCounts) {
-	for _, p := range r.links {
-		if !p.link.isUplink {
-			continue
-		}
-		counts.total++
-		if !p.isFailed {
-			counts.working++
-			if r.isOpen(p.id) {
-				counts.open++
-			}
-		}
-	}
-	return counts
-}
-
-// needsUplink reports whether a link to id, which has none, would connect the overlay or add needed redundancy.
-func (r *Router) needsUplink(id NodeID) bool { return r.isUplinkUseful(id, r.countUplinks()) }
-
-func (r *Router) isUplinkUseful(id NodeID, counts uplinkCounts) bool {
-	member := findMember(r.members, id)
+// recordLinkState processes what any probe or reply says of the link. It reports whether that still exists.
+func (r *Router) recordLinkState(p *path, message *probe, now time.Duration) (isLinked bool) {
 	switch {
-	case counts.total >= maxUplinkCount:
+	case p.link == nil:
 		return false
-	case counts.working < minUplinkCount || !r.isConnected(id):
-		return true
-	case member == nil:
+	case !p.link.isUplink && !message.isUplink:
+		r.removeLink(p, now)
 		return false
-	case r.isOpen(id) && counts.open < openUplinkCount:
-		return true
+	case p.link.isToLeaf != (message.isLeaf && message.isUplink):
+		p.link.isToLeaf = !p.link.isToLeaf
+		r.routes.isStale = true
 	}
-	site := member.GetSiteID()
-	return counts.working < diverseUplinkCount && !slices.ContainsFunc(r.links, func(p *path) bool {
-		neighbor := findMember(r.members, p.id)
-		return !p.isFailed && neighbor != nil && neighbor.GetSiteID() == site
-	})
-}
-
-// explore probes candidates for uplinks. handleReply adds those that answer.
-func (r *Router) explore(now time.Duration) {
-	if now < r.explorer.nextAt {
-		return
-	}
-	r.explorer.nextAt = now + tickInterval<<r.explorer.doublingCount
-	r.explorer.doublingCount = min(r.explorer.doublingCount+1, maxExplorationDoublings)
-	counts, budget := r.countUplinks(), exploredCount
-	probeCandidate := func(id NodeID) {
-		if p := r.paths[id]; budget == 0 || id == r.id || p != nil && (p.link != nil || now < p.nextCheckAt && p.isFailed) {
-			return
-		}
-		if r.isUplinkUseful(id, counts) {
-			budget--
-			r.startCheck(r.getPath(id, now), checkQuietly, now)
-		}
-	}
-	for _, index := range r.random.Perm(recentPathCount) {
-		if p := r.recent[index]; p != nil && now-p.heardAt < proofLifetime {
-			probeCandidate(p.id)
-		}
-	}
-	if len(r.members) == 0 {
-		return
-	}
-	// Members are in the order of their random IDs, so a run of them is a random sample. Open ones are likely to answer.
-	first := r.random.IntN(len(r.members))
-	for _, isOpen := range [...]bool{true, false} {
-		budget = exploredCount
-		for offset := range min(sampledCount, len(r.members)) {
-			if id := GetNodeID(r.members[(first+offset)%len(r.members)].Device); r.isOpen(id) == isOpen {
-				probeCandidate(id)
-			}
-		}
-	}
+	p.link.isPeersUplink = message.isUplink
+	return true
 }
 
 // fillUpdate adds the oldest changes that the other end of l has not acknowledged.
@@ -167,7 +112,7 @@ func (r *Router) fillUpdate(request *probe, l *link, now time.Duration) {
 	request.version = r.table.version
 	size := 0
 	for _, entry := range r.table.listChanges(l.acknowledgedVersion) {
-		if entry.sourceTableID == l.tableID && l.tableID != 0 || entry.expiresAt <= now {
+		if r.isKnownTo(l, entry) || entry.expiresAt <= now {
 			continue
 		}
 		size += entry.getMaxSize()
@@ -189,7 +134,7 @@ func (r *Router) handleUpdate(p *path, request *probe, now time.Duration) {
 			p.link.renewedAt = now
 		}
 	}
-	if p.link != nil {
+	if r.recordLinkState(p, request, now) {
 		r.recordTableID(p, request.tableID, now)
 	}
 	for _, change := range request.updates {
@@ -208,7 +153,7 @@ func (r *Router) recordTableID(p *path, tableID uint32, now time.Duration) (isKn
 }
 
 func (r *Router) recordAcknowledgment(p *path, reply *probe, now time.Duration) {
-	if !reply.isActive {
+	if !reply.isActive || !r.recordLinkState(p, reply, now) {
 		return
 	}
 	if p.link.isUplink {
@@ -224,14 +169,19 @@ func (r *Router) recordAcknowledgment(p *path, reply *probe, now time.Duration) 
 
 // pushChanges sends the changes of the table over the link of p. A check retransmits them.
 func (r *Router) pushChanges(p *path, now time.Duration) {
-	if p.isFailed {
+	if p.isFailed || p.link.isToLeaf && now-p.startedAt < time.Duration(len(r.links))*pushIntervalPerLink {
 		return
 	}
 	for _, entry := range r.table.listChanges(p.link.acknowledgedVersion) {
-		if entry.sourceTableID != p.link.tableID || entry.sourceTableID == 0 {
+		if !r.isKnownTo(p.link, entry) {
 			r.startCheck(p, checkQuietly, now)
 			return
 		}
 		p.link.acknowledgedVersion = entry.version
 	}
+}
+
+// isKnownTo reports whether the peer of l has supplied e, or gets it from the other gateways of this leaf.
+func (r *Router) isKnownTo(l *link, e *entry) bool {
+	return e.sourceTableID != 0 && (e.sourceTableID == l.tableID || r.role == roleLeaf && l.isToGateway)
 }

@@ -17,8 +17,8 @@ const (
 	MaxMessageSize = maxProbeHeaderSize + maxUpdateSize
 
 	maxAddressSize     = 1 + 16 + 2
-	maxProbeHeaderSize = 2 + 4 + 2*binary.MaxVarintLen64 + maxAddressSize + 1
-	maxUpdateSize      = 1100
+	maxProbeHeaderSize = 2 + 4 + 4*binary.MaxVarintLen64 + 2*maxAddressSize + 1
+	maxUpdateSize      = 1050
 )
 
 // The first byte of a message.
@@ -53,17 +53,19 @@ type probe struct {
 	isActive        bool // in a reply: before the request
 	hasClosedDevice bool
 	isUplink        bool // the sender has chosen the receiver
+	isLeaf          bool
 	tableID         uint32
 	// A reply repeats timestamp and version. With updates, the receiver has the requester's table up to version.
 	timestamp time.Duration
 	version   uint64
-	// observed is the receiver's source address as the sender sees it, or invalid.
+	// observed is the address to which the message was sent. It is invalid for a host name.
 	observed netip.AddrPort
-	updates  []update
+	siteClaim
+	updates []update
 }
 
 func (p *probe) listFlags() []*bool {
-	return []*bool{&p.isReply, &p.isActive, &p.hasClosedDevice, &p.isUplink}
+	return []*bool{&p.isReply, &p.isActive, &p.hasClosedDevice, &p.isUplink, &p.isLeaf, &p.isAtOwnAddress, &p.reachesFirstGateway}
 }
 
 func packFlags(flags ...*bool) (packed byte) {
@@ -79,7 +81,8 @@ func packFlags(flags ...*bool) (packed byte) {
 func (p *probe) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, kindProbe, packFlags(p.listFlags()...)), p.tableID)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.timestamp)), p.version)
-	buffer = append(appendAddress(buffer, p.observed), byte(len(p.updates)))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.token)), uint64(p.rejectedToken))
+	buffer = append(appendAddress(appendAddress(buffer, p.observed), p.publicAddress), byte(len(p.updates)))
 	for _, change := range p.updates {
 		// Rounding down keeps an advertisement from living on in a cycle.
 		buffer = change.append(binary.AppendUvarint(buffer, uint64((change.expiresAt-p.timestamp)/time.Second)))
@@ -92,7 +95,9 @@ func decodeProbe(data []byte, now time.Duration) (message probe, isValid bool) {
 	d := decoder{data: data[1:]}
 	d.readFlags(message.listFlags()...)
 	message.tableID = binary.BigEndian.Uint32(d.readBytes(4))
-	message.timestamp, message.version, message.observed = time.Duration(d.readUvarint()), d.readUvarint(), d.readAddress()
+	message.timestamp, message.version = time.Duration(d.readUvarint()), d.readUvarint()
+	message.token, message.rejectedToken = uint32(d.readUvarint()), uint32(d.readUvarint())
+	message.observed, message.publicAddress = d.readAddress(), d.readAddress()
 	for count := d.readByte(); count > 0 && !d.isMalformed; count-- {
 		lifetime := time.Duration(min(d.readUvarint(), uint64(memberLifetime/time.Second))) * time.Second
 		message.updates = append(message.updates, update{d.readAdvertisement(), now + lifetime})
@@ -101,13 +106,14 @@ func decodeProbe(data []byte, now time.Duration) (message probe, isValid bool) {
 }
 
 func (a *advertisement) getMaxSize() int {
-	return 2 + 8 + 8 + binary.MaxVarintLen64 + 1 + maxAddressSize + 1 + 9*len(a.uplinks) + 1 + 8*len(a.suspects)
+	return 2 + 8 + 8 + 2*binary.MaxVarintLen64 + 4 + maxAddressSize + 1 + 9*len(a.uplinks) + 1 + 8*len(a.suspects)
 }
 
 func (a *advertisement) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(a.origin)), uint64(a.incarnation))
-	buffer = appendAddress(append(binary.AppendUvarint(buffer, a.sequence), packFlags(&a.isClosed)), a.publicAddress)
-	buffer = append(buffer, byte(len(a.uplinks)))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, a.sequence), uint64(a.site))
+	buffer = appendAddress(append(buffer, byte(a.role), packFlags(&a.isClosed, &a.isIsolated)), a.publicAddress)
+	buffer = append(binary.BigEndian.AppendUint16(buffer, a.secondPort), byte(len(a.uplinks)))
 	for _, uplink := range a.uplinks {
 		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(uplink.neighbor)), uplink.cost)
 	}
@@ -120,8 +126,9 @@ func (a *advertisement) append(buffer []byte) []byte {
 
 func (d *decoder) readAdvertisement() *advertisement {
 	a := &advertisement{origin: d.readNodeID(), incarnation: model.Incarnation(d.readNodeID()), sequence: d.readUvarint()}
-	d.readFlags(&a.isClosed)
-	a.publicAddress = d.readAddress()
+	a.site, a.role = model.SiteID(d.readUvarint()), role(d.readCount(int(roleLeaf)))
+	d.readFlags(&a.isClosed, &a.isIsolated)
+	a.publicAddress, a.secondPort = d.readAddress(), binary.BigEndian.Uint16(d.readBytes(2))
 	for range d.readCount(maxUplinkCount) {
 		a.uplinks = append(a.uplinks, edge{d.readNodeID(), max(d.readByte(), 1)})
 	}

@@ -41,6 +41,10 @@ type path struct {
 	// isFailed is set from a failed check until a probe is answered.
 	isFailed bool
 	usedAt   time.Duration
+	// isLocal means that both ends use their own private addresses, with a short round trip.
+	isLocal bool
+	// isNearFirstGateway is the latest siteClaim.reachesFirstGateway of a peer with this device's token.
+	isNearFirstGateway bool
 
 	sentAt, unansweredSince time.Duration
 	unansweredCount         int
@@ -126,7 +130,7 @@ func (r *Router) needsFirstProbe(p *path, now time.Duration) bool {
 		return true
 	}
 	if r.isActive {
-		return !r.isConnected(p.id) && r.takeCheckToken(now)
+		return (!r.isConnected(p.id) || r.isPossibleNeighbor(p)) && r.takeCheckToken(now)
 	}
 	member := findMember(r.members, p.id)
 	if member == nil || member.Address == p.peer.Address {
@@ -135,6 +139,12 @@ func (r *Router) needsFirstProbe(p *path, now time.Duration) bool {
 	listed, err := netip.ParseAddrPort(member.Address)
 	source, _ := netip.ParseAddrPort(p.peer.Address)
 	return err == nil && listed.Addr() != source.Addr().WithZone("") && r.takeCheckToken(now)
+}
+
+// isPossibleNeighbor reports whether p, which has a source address, may be a local neighbor with another token.
+func (r *Router) isPossibleNeighbor(p *path) bool {
+	source, _ := netip.ParseAddrPort(p.peer.Address)
+	return r.token != 0 && source.Addr().IsPrivate() && !r.isInOwnSite(p.id)
 }
 
 func (r *Router) recordSource(p *path, from *model.Peer, now time.Duration) {
@@ -147,14 +157,19 @@ func (r *Router) recordSource(p *path, from *model.Peer, now time.Duration) {
 	p.peer, p.heardAt = from, now
 }
 
-// recordDirectSend starts a check if the peer's answers have stopped.
-func (r *Router) recordDirectSend(p *path, now time.Duration) {
+// countUnanswered counts a sent datagram, and returns the age of the first of the unanswered ones.
+func (r *Router) countUnanswered(p *path, now time.Duration) time.Duration {
 	if p.unansweredCount == 0 || now-p.sentAt > maxSendGap {
 		p.unansweredSince, p.unansweredCount = now, 0
 	}
 	p.sentAt = now
 	p.unansweredCount++
-	if p.unansweredCount >= maxUnansweredCount && now-p.unansweredSince > unansweredTimeout+2*p.roundTrip {
+	return now - p.unansweredSince
+}
+
+// recordDirectSend starts a check if the peer's answers have stopped.
+func (r *Router) recordDirectSend(p *path, now time.Duration) {
+	if r.countUnanswered(p, now) > unansweredTimeout+2*p.roundTrip && p.unansweredCount >= maxUnansweredCount {
 		r.startOptionalCheck(p, now)
 	}
 }

@@ -13,6 +13,7 @@ const maxCheckedLinkCount = 16
 
 // Report describes the position of this device in the overlay. It is zero while the router is dormant.
 type Report struct {
+	IsGateway bool
 	// IsClosed means that some members cannot contact this device first.
 	IsClosed bool
 	// PublicAddress is valid behind a NAT.
@@ -29,35 +30,34 @@ func (r *Router) GetReport(now time.Duration) Report {
 	if !r.isActive {
 		return Report{}
 	}
-	report := Report{IsClosed: r.IsClosed(now), PublicAddress: r.publicAddress, LacksOpenDevice: r.lacksOpenDevice()}
+	report := Report{IsGateway: r.role == roleGateway, IsClosed: r.IsClosed(now), PublicAddress: r.publicAddress, LacksOpenDevice: r.lacksOpenDevice()}
 	report.SoleRelay, report.DependentCount = r.findSoleRelay(now)
 	return report
 }
 
 func (r *Router) lacksOpenDevice() (hasSeveralNATs bool) {
 	for _, member := range r.members {
-		subject := r.table.find(GetNodeID(member.Device))
-		if subject == nil || !subject.publicAddress.IsValid() {
+		id := GetNodeID(member.Device)
+		subject := r.table.find(id)
+		if r.isOpen(id) || subject != nil && !subject.publicAddress.IsValid() {
 			return false
 		}
-		hasSeveralNATs = hasSeveralNATs || subject.publicAddress.Addr() != r.publicAddress.Addr()
+		hasSeveralNATs = hasSeveralNATs || subject != nil && subject.publicAddress.Addr() != r.publicAddress.Addr()
 	}
 	return hasSeveralNATs
 }
 
 // findSoleRelay returns the neighbor on which the most members depend, and their number.
 func (r *Router) findSoleRelay(now time.Duration) (relay model.DeviceID, maxCount int) {
-	if len(r.links) > maxCheckedLinkCount {
+	neighbors := slices.DeleteFunc(slices.Clone(r.links), func(p *path) bool { return p.isFailed || p.link.isToLeaf })
+	if len(neighbors) > maxCheckedLinkCount {
 		return relay, 0
 	}
 	relayed := r.listRelayedMembers(now)
-	for _, p := range r.links {
-		if p.isFailed || len(relayed) == 0 {
-			continue
-		}
-		remaining, count := r.computeRoutes(p.id).routes, 0
+	for _, p := range neighbors {
+		remaining, count := r.computeRoutes(p.id), 0
 		for _, id := range relayed {
-			if id != p.id && !remaining[id].isConnected() {
+			if id != p.id && !r.findRouteIn(&remaining, id).isConnected() {
 				count++
 			}
 		}
@@ -83,7 +83,7 @@ func (r *Router) ListRelays(now time.Duration) map[model.DeviceID]model.DeviceID
 	relays := map[model.DeviceID]model.DeviceID{}
 	for _, member := range r.members {
 		id := GetNodeID(member.Device)
-		switch hop := r.findNextHop(id, now); {
+		switch hop := r.findNextHop(id, r.id, now); {
 		case hop == nil || hop.id == id && !hop.isFailed:
 		case hop.id == id || hop.isFailed || hop.peer == nil:
 			relays[member.Device] = model.DeviceID{}

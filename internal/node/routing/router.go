@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -17,7 +18,7 @@ const (
 	// provisionalTime is how long a peer's word keeps a router active until a closed device's advertisement arrives.
 	provisionalTime = 10 * time.Second
 	// closedTime is how long one proof of a failed first contact keeps this device closed.
-	closedTime = 5 * time.Minute
+	closedTime = 30 * time.Minute
 )
 
 // NodeID is the first half of a device ID. It sorts in the same order.
@@ -32,7 +33,14 @@ func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 type Host interface {
 	// SendMessage sends one authenticated datagram directly to to.Address, for HandleMessage of that device.
 	// It may drop the datagram. It must neither retain message nor call the Router.
-	SendMessage(to *model.Peer, message []byte)
+	// With usesSecondPort it leaves from that port, and otherwise from the one at which to.Address was last heard.
+	SendMessage(to *model.Peer, message []byte, usesSecondPort bool)
+	// OpenSecondPort returns a UDP port that no other device of the site is likely to have, or 0.
+	OpenSecondPort() uint16
+	// SetSite passes on the detected value of model.Member.Site. It must not call the Router.
+	SetSite(site uint32)
+	// ReportClone says that the view lists another running process with this device's ID, so this one needs a new ID.
+	ReportClone()
 }
 
 // Router selects the paths of one device. It is not safe for concurrent use.
@@ -41,11 +49,22 @@ type Router struct {
 	host   Host
 	random *rand.Rand
 	id     NodeID
-	self   model.Member
+	self   model.Member // with the detected site, unless label is set
+	label  uint32
 
 	members  []*model.Member // present, sorted by device
 	isListed bool
+	// site is that of this device's entry in the view, if it has one. It and isListed last changed at listedAt.
+	site     model.SiteID
+	listedAt time.Duration
 
+	// secondPort is opened by a device that punches holes through a NAT. Such a NAT preserves a port for only one
+	// device and destination, and all devices have the same first one.
+	secondPort   uint16
+	otherSubnets []netip.Prefix // see SetSubnets
+
+	location
+	election
 	pathTable
 	checks      []*path // those with a nextProbeAt
 	checkBudget tokenBucket
@@ -56,13 +75,10 @@ type Router struct {
 	publisher   publisher
 
 	isActive         bool
+	activeSince      time.Duration
 	hasClosedDevice  bool // this one, or one in the table
 	provisionalUntil time.Duration
 	closedUntil      time.Duration
-	// publicAddress is the source address of this device behind a NAT, or invalid.
-	publicAddress netip.AddrPort
-	// addressProbeCount is the number of peers that were asked for that address since the local one changed.
-	addressProbeCount int
 
 	nextTickAt, deadline time.Duration
 	buffer               []byte
@@ -70,27 +86,30 @@ type Router struct {
 
 // New returns a dormant router.
 func New(self model.Member, host Host, random *rand.Rand) *Router {
-	r := &Router{host: host, random: random, id: GetNodeID(self.Device), self: self}
+	r := &Router{host: host, random: random, id: GetNodeID(self.Device), self: self, label: self.Site, site: self.GetSiteID()}
 	r.paths = map[NodeID]*path{}
 	r.table.reset(random)
 	return r
 }
 
-// SetSelf replaces the incarnation, address or site of this device.
+// SetSelf replaces the incarnation, address or site label of this device.
 func (r *Router) SetSelf(self model.Member, now time.Duration) {
 	if self.Address != r.self.Address {
-		r.publicAddress, r.addressProbeCount = netip.AddrPort{}, 0
+		r.location, r.closedUntil, r.isolatedUntil = location{}, 0, 0
 	}
-	r.self = self
-	r.updateListing()
+	previousSite := r.self.Site
+	r.self, r.label = self, self.Site
+	r.self.Site = cmp.Or(r.label, previousSite)
+	r.setToken(r.token, now)
+	r.updateListing(now)
 	r.requestPublication(now)
 }
 
 // SetMembers installs the present members of a view, which are sorted by device and immutable.
 func (r *Router) SetMembers(members []*model.Member, now time.Duration) {
-	previous, wasListed := r.members, r.isListed
+	previous := r.members
 	r.members = members
-	r.updateListing()
+	r.updateListing(now)
 	r.dropIdlePaths(now)
 	if !r.isActive {
 		return
@@ -100,15 +119,9 @@ func (r *Router) SetMembers(members []*model.Member, now time.Duration) {
 			entry.expiresAt = min(entry.expiresAt, now+departedLifetime)
 		}
 	}
-	if r.isListed != wasListed {
-		r.requestPublication(now)
+	if !slices.Equal(previous, members) {
+		r.explorer.resetBackoff()
 	}
-	r.explorer.resetBackoff()
-}
-
-func (r *Router) updateListing() {
-	member := findMember(r.members, r.id)
-	r.isListed = member != nil && member.Incarnation == r.self.Incarnation
 }
 
 func isListed(members []*model.Member, subject *advertisement) bool {
@@ -165,13 +178,18 @@ func (r *Router) runTick(now time.Duration) {
 	}
 	r.dropIdlePaths(now)
 	r.maintainLinks(now)
+	r.updateRole(now)
+	if r.secondPort == 0 && r.publicAddress.IsValid() && !r.isForwarded && !r.usesGateways {
+		r.secondPort = r.host.OpenSecondPort()
+	}
+	r.splitSiteIfApart(now)
 	r.explore(now)
 	r.requestPublicationIfChanged(now)
 }
 
 // IsClosed reports whether some members cannot contact this device first.
 func (r *Router) IsClosed(now time.Duration) bool {
-	return r.publicAddress.IsValid() || now < r.closedUntil
+	return r.publicAddress.IsValid() && !r.isForwarded || now < r.closedUntil
 }
 
 // MarkClosed reports that a member cannot reach the advertised address of this device.
@@ -188,7 +206,7 @@ func (r *Router) announceClosure(now time.Duration) {
 
 func (r *Router) activate(now time.Duration) {
 	if !r.isActive {
-		r.isActive, r.nextTickAt, r.provisionalUntil = true, now, now+provisionalTime
+		r.isActive, r.activeSince, r.nextTickAt, r.provisionalUntil = true, now, now, now+provisionalTime
 		r.checkBudget, r.routes.isStale = tokenBucket{}, true
 		r.scheduleAdvance(now)
 	}
@@ -198,25 +216,9 @@ func (r *Router) deactivate() {
 	for _, neighbor := range r.links {
 		neighbor.link = nil
 	}
-	r.isActive, r.links, r.routes, r.explorer = false, nil, routeTable{}, explorer{}
+	r.isActive, r.links, r.routes, r.explorer, r.election = false, nil, routeTable{}, explorer{}, election{}
 	r.publisher = publisher{sequence: r.publisher.sequence}
 	r.table.reset(r.random)
-}
-
-// recordObservedAddress compares the source address that a peer has seen with local, at which its datagram has arrived.
-func (r *Router) recordObservedAddress(observed netip.AddrPort, local netip.Addr, now time.Duration) {
-	advertised, err := netip.ParseAddrPort(r.self.Address)
-	ip := observed.Addr()
-	switch {
-	case err != nil || !ip.IsValid() || ip.IsLoopback() || ip == local.WithZone("") || ip == advertised.Addr():
-	case ip == r.publicAddress.Addr():
-		// A NAT may give each peer another port. The first one serves as well as any.
-	case r.publicAddress.IsValid() && now < r.publisher.publishedAt+minAddressLifetime:
-		// Behind two NATs, peers disagree.
-	default:
-		r.publicAddress = observed
-		r.announceClosure(now)
-	}
 }
 
 // tokenBucket is full when it has its zero value.

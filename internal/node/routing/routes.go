@@ -1,8 +1,11 @@
 package routing
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // A failure raises a cost instead of removing an edge, because an overloaded path is better than none.
@@ -26,17 +29,44 @@ type routeTable struct {
 	isStale     bool
 	routes      map[NodeID]route
 	isSuspected map[NodeID]bool
+	gateways    map[model.SiteID][]*advertisement // by ID
+	// backbone has the gateways to which working links between gateways lead from this device.
+	backbone map[NodeID]bool
 }
 
-func (r *Router) findRoute(id NodeID) route {
+func (r *Router) getRoutes() *routeTable {
 	if r.routes.isStale {
 		r.routes = r.computeRoutes(r.id)
 	}
-	return r.routes.routes[id]
+	return &r.routes
 }
 
-// isConnected reports whether working links lead to id.
-func (r *Router) isConnected(id NodeID) bool { return r.findRoute(id).isConnected() }
+// findRouteOrGateway returns the route to id or, for a leaf, to the nearest other gateway of its site.
+func (r *Router) findRouteOrGateway(id NodeID) route { return r.findRouteIn(r.getRoutes(), id) }
+
+func (r *Router) findRouteIn(routes *routeTable, id NodeID) route {
+	best := routes.routes[id]
+	site, isKnown := r.findSite(id)
+	if !isKnown || r.table.find(id) != nil {
+		return best
+	}
+	for _, gateway := range routes.gateways[site] {
+		candidate := routes.routes[gateway.origin]
+		if routes.isSuspected[gateway.origin] {
+			candidate.cost += suspicionCost
+		}
+		if candidate.firstHop != nil && (best.firstHop == nil || candidate.cost < best.cost) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// isConnected reports whether working links lead to id, or to a gateway that stands for it.
+func (r *Router) isConnected(id NodeID) bool {
+	p := r.paths[id]
+	return r.findRouteOrGateway(id).isConnected() || p != nil && p.link != nil && !p.isFailed
+}
 
 type candidate struct {
 	route
@@ -49,7 +79,11 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 	routes, isSuspected := make(map[NodeID]route, len(r.table.entries)), map[NodeID]bool{}
 	routes[r.id], routes[excluded] = route{}, route{}
 	edges := make(map[NodeID][]edge, len(r.table.entries))
+	gateways := map[model.SiteID][]*advertisement{}
 	for _, e := range r.table.entries {
+		if e.role == roleGateway {
+			gateways[e.site] = append(gateways[e.site], e.advertisement)
+		}
 		for _, uplink := range e.uplinks {
 			edges[e.origin] = append(edges[e.origin], uplink)
 			edges[uplink.neighbor] = append(edges[uplink.neighbor], edge{e.origin, uplink.cost})
@@ -58,8 +92,14 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 			isSuspected[suspect] = true
 		}
 	}
+	for _, siblings := range gateways {
+		slices.SortFunc(siblings, func(left, right *advertisement) int { return cmp.Compare(left.origin, right.origin) })
+	}
 	var queue candidateHeap
 	for _, p := range r.links {
+		if p.link.isToLeaf {
+			continue
+		}
 		cost := int32(p.link.cost)
 		if subject := r.table.find(p.id); p.isFailed || subject != nil && slices.Contains(subject.suspects, r.id) {
 			cost += failureCost
@@ -87,7 +127,33 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 			heap.Push(&queue, candidate{extended, next.neighbor})
 		}
 	}
-	return routeTable{routes: routes, isSuspected: isSuspected}
+	return routeTable{routes: routes, isSuspected: isSuspected, gateways: gateways, backbone: r.findBackbone(edges, isSuspected)}
+}
+
+// findBackbone starts at this device if it is a gateway, and otherwise at its own gateways.
+func (r *Router) findBackbone(edges map[NodeID][]edge, isSuspected map[NodeID]bool) map[NodeID]bool {
+	backbone := map[NodeID]bool{}
+	var pending []NodeID
+	addGateway := func(id NodeID) {
+		if subject := r.table.find(id); !backbone[id] && subject != nil && subject.role == roleGateway {
+			backbone[id], pending = true, append(pending, id)
+		}
+	}
+	addGateway(r.id)
+	for _, p := range r.links {
+		if !p.isFailed && r.isOwnGateway(p.id) {
+			addGateway(p.id)
+		}
+	}
+	for index := 0; index < len(pending); index++ {
+		id := pending[index]
+		for _, next := range edges[id] {
+			if !isSuspected[id] && !isSuspected[next.neighbor] || !r.table.isLinkFailed(id, next.neighbor) {
+				addGateway(next.neighbor)
+			}
+		}
+	}
+	return backbone
 }
 
 // candidateHeap implements heap.Interface, ordered by cost.

@@ -8,7 +8,7 @@ import (
 
 // Choice is the path of a datagram that this device originates.
 type Choice struct {
-	// IsRelayed means that the datagram goes to SelectNextHop, behind MakeHeader.
+	// IsRelayed means that the datagram goes to SelectFirstHop, behind MakeHeader.
 	IsRelayed bool
 	// Address, unless empty, is where a direct datagram reaches the device, whatever the view lists.
 	Address string
@@ -21,9 +21,7 @@ func (r *Router) SelectPath(device model.DeviceID, now time.Duration) Choice {
 		return Choice{}
 	}
 	p := r.getPath(id, now)
-	hop := r.findHop(p, now)
-	if hop != p {
-		r.probeShortcut(p, now)
+	if hop, _ := r.findHop(p, r.id, now); hop != p {
 		return Choice{IsRelayed: true}
 	}
 	r.recordDirectSend(p, now)
@@ -33,9 +31,9 @@ func (r *Router) SelectPath(device model.DeviceID, now time.Duration) Choice {
 	return Choice{}
 }
 
-// IsRelayed returns what SelectPath would choose, and changes nothing.
+// IsRelayed returns what SelectPath would choose, and sends no probe.
 func (r *Router) IsRelayed(device model.DeviceID, now time.Duration) bool {
-	hop := r.findNextHop(GetNodeID(device), now)
+	hop := r.findNextHop(GetNodeID(device), r.id, now)
 	return hop != nil && hop.id != GetNodeID(device)
 }
 
@@ -44,10 +42,17 @@ func (r *Router) MakeHeader(destination NodeID) Header {
 	return Header{Source: r.id, Destination: destination, HopLimit: MaxHopCount - 1}
 }
 
+// SelectFirstHop returns the device to which this one sends its relayed datagram for destination, or nil.
+func (r *Router) SelectFirstHop(destination NodeID, now time.Duration) *model.Peer {
+	return r.selectHop(destination, r.id, now)
+}
+
 // AcceptRelayed processes the header of a datagram that the adjacent device from has passed on, after RecordData.
 // The datagram is either for this device, or goes on to nextHop with the modified header, or is dropped.
 func (r *Router) AcceptRelayed(from model.DeviceID, header *Header, now time.Duration) (isLocal bool, nextHop *model.Peer) {
-	if previous := GetNodeID(from); previous != header.Source && header.Source != r.id {
+	previous := GetNodeID(from)
+	// The view and the table locate every other source.
+	if previous != header.Source && header.Source != r.id && (!r.isActive || findMember(r.members, header.Source) == nil) {
 		source := r.getPath(header.Source, now)
 		source.reverseHop, source.relayedAt = r.getPath(previous, now), now
 	}
@@ -55,19 +60,22 @@ func (r *Router) AcceptRelayed(from model.DeviceID, header *Header, now time.Dur
 		return header.Destination == r.id, nil
 	}
 	header.HopLimit--
-	return false, r.SelectNextHop(header.Destination, now)
+	return false, r.selectHop(header.Destination, previous, now)
 }
 
-// SelectNextHop returns the device to which a relayed datagram for destination is sent directly, or nil.
-func (r *Router) SelectNextHop(destination NodeID, now time.Duration) *model.Peer {
+// selectHop watches the hop that it returns, and tries to shorten the paths of this site's own traffic.
+func (r *Router) selectHop(destination, previous NodeID, now time.Duration) *model.Peer {
 	if destination == r.id {
 		return nil
 	}
-	hop := r.findHop(r.getPath(destination, now), now)
+	hop, shortcut := r.findHop(r.getPath(destination, now), previous, now)
+	if shortcut != 0 && r.isInOwnSite(previous) {
+		r.startOptionalCheck(r.getPath(shortcut, now), now)
+	}
 	peer := r.findPeer(hop, now)
 	switch {
 	case peer == nil:
-	case hop.id == destination && hop.link == nil:
+	case hop.id == destination && (hop.link == nil || hop.link.isToLeaf):
 		r.recordDirectSend(hop, now)
 	default:
 		r.watchRelay(hop, now)
@@ -75,13 +83,8 @@ func (r *Router) SelectNextHop(destination NodeID, now time.Duration) *model.Pee
 	return peer
 }
 
-// probeShortcut tries to shorten the path to the device of p, for which a datagram is being relayed.
-func (r *Router) probeShortcut(p *path, now time.Duration) {
-	r.startOptionalCheck(p, now)
-}
-
 // findNextHop is findHop for a device that may have no path yet. It returns nil for this device.
-func (r *Router) findNextHop(id NodeID, now time.Duration) *path {
+func (r *Router) findNextHop(id, previous NodeID, now time.Duration) *path {
 	if id == r.id {
 		return nil
 	}
@@ -89,48 +92,103 @@ func (r *Router) findNextHop(id NodeID, now time.Duration) *path {
 	if p == nil {
 		p = &path{id: id}
 	}
-	return r.findHop(p, now)
+	hop, _ := r.findHop(p, previous, now)
+	return hop
 }
 
-// findHop returns the first hop towards the device of p. That is p if it is likely to work, or if no relay is known.
-func (r *Router) findHop(p *path, now time.Duration) *path {
+// findHop returns the next hop towards the device of p, for a datagram from the adjacent device previous or from
+// this one. That is p if it is likely to work, or if no relay is known. shortcut, unless 0, is worth a probe.
+func (r *Router) findHop(p *path, previous NodeID, now time.Duration) (hop *path, shortcut NodeID) {
 	switch {
-	case p.isProven(now), !r.isActive && p.reverseHop == nil:
-		return p
-	case r.isActive && r.isPresumedOpen(p):
-		return p
+	case !r.isActive && (p.reverseHop == nil || p.isProven(now)):
+		return p, 0
+	case r.isActive && (p.isProven(now) && !r.isLeftToGateways(p) || r.isPresumedReachable(p)):
+		return p, 0
 	}
-	if relay := r.findRelay(p.id, now); relay != nil {
-		return relay
+	hop, shortcut = r.findRelay(p.id, previous, now)
+	if hop == nil {
+		return p, 0
 	}
-	return p
+	return hop, shortcut
 }
 
-// isPresumedOpen reports whether a first datagram to the listed address of p is expected to arrive.
-func (r *Router) isPresumedOpen(p *path) bool {
-	return !p.isFailed && r.isOpen(p.id) && findMember(r.members, p.id) != nil
+// isLeftToGateways reports whether p joins two sites and ends at a leaf behind a NAT. Such a path remains from
+// the leaf's start, and traffic would keep it in the NAT's table forever.
+func (r *Router) isLeftToGateways(p *path) bool {
+	if p.link != nil {
+		return false
+	}
+	site, isKnown := r.findSite(p.id)
+	return isKnown && site != r.site && (r.role == roleLeaf && r.publicAddress.IsValid() || r.table.find(p.id) == nil && r.isBehindNAT(site))
+}
+
+// isPresumedReachable reports whether a first datagram for p should go to its listed address.
+// A leaf behind a NAT sends none to another site, since each would take an entry in the NAT's table.
+func (r *Router) isPresumedReachable(p *path) bool {
+	member := findMember(r.members, p.id)
+	if member == nil || p.isFailed {
+		return false
+	}
+	if member.GetSiteID() == r.site {
+		subject := r.table.find(p.id)
+		return subject == nil || !subject.isIsolated && (subject.role == roleGateway || !subject.isClosed)
+	}
+	return r.isOpenToOtherSites(p.id, member.GetSiteID()) && (r.role != roleGateway && !r.usesGateways || !r.isSiteClosed(r.site))
+}
+
+// isOpenToOtherSites doubts a device of a closed site that nobody has tried yet, unless its port is forwarded.
+func (r *Router) isOpenToOtherSites(id NodeID, site model.SiteID) bool {
+	subject := r.table.find(id)
+	if subject != nil && (subject.isClosed || subject.publicAddress.IsValid()) {
+		return !subject.isClosed
+	}
+	return !r.isSiteClosed(site)
 }
 
 // isOpen reports whether nothing shows that members cannot contact id first.
 func (r *Router) isOpen(id NodeID) bool {
-	subject := r.table.find(id)
-	return subject == nil || !subject.isClosed
+	if subject := r.table.find(id); subject != nil {
+		return !subject.isClosed
+	}
+	site, isKnown := r.findSite(id)
+	return !isKnown || !r.isSiteClosed(site)
 }
 
-// findRelay returns the first hop of the best known route to id, or nil. It may be the link to id itself.
-func (r *Router) findRelay(id NodeID, now time.Duration) *path {
+// findRelay is findHop without the direct path, except as a link or to a gateway. It may return nil.
+func (r *Router) findRelay(id, previous NodeID, now time.Duration) (hop *path, shortcut NodeID) {
 	var best route
 	if r.isActive {
-		best = r.findRoute(id)
+		isLocal := r.isInOwnSite(id)
+		if isLocal || !r.usesGateways {
+			shortcut = id
+		}
+		// Only the origin passes a datagram to another gateway of its site, so gateways that disagree cause no loop.
+		if egress := r.findEgress(id); egress != nil && previous == r.id {
+			if !isLocal {
+				shortcut = 0
+			}
+			return egress, shortcut
+		}
+		ingress, preferred := r.findIngress(id, now)
+		if ingress != nil && !r.usesGateways {
+			return ingress, 0
+		}
+		if preferred != 0 && shortcut != 0 {
+			shortcut = preferred
+		}
+		if isLocal && r.table.find(id) == nil && previous != r.id && r.isOwnGateway(previous) {
+			return nil, 0 // Two gateways have failed to reach a leaf.
+		}
+		best = r.findRouteOrGateway(id)
 		if hop := r.findShortcut(id, best, now); hop != nil {
-			return hop
+			return hop, shortcut
 		}
 	}
 	if p := r.paths[id]; !best.isConnected() && p != nil && p.reverseHop != nil &&
 		now-p.relayedAt < reversePathLifetime && p.reverseHop.isProven(now) {
-		return p.reverseHop
+		return p.reverseHop, shortcut
 	}
-	return best.firstHop
+	return best.firstHop, shortcut
 }
 
 // findShortcut returns a working path to an uplink of id, unless best is as short.

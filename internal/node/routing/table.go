@@ -16,9 +16,10 @@ const (
 	nonmemberLifetime = 30 * time.Second
 	departedLifetime  = 10 * time.Second
 	// Publications are limited to one in each publicationInterval, after a burst.
-	publicationInterval, publicationBurst = 2 * time.Second, 8
-	// minAddressLifetime is how long after a publication this device keeps its public address.
-	minAddressLifetime = 2 * time.Second
+	publicationInterval, publicationBurst = time.Second, 16
+
+	// Another process with this device's ID runs if it overtakes rivalCount publications, within rivalPeriod of each other.
+	rivalCount, rivalPeriod = 20, 5 * time.Second
 
 	maxSuspectCount = 16
 	maxTableSize    = 16384
@@ -29,9 +30,15 @@ type advertisement struct {
 	origin      NodeID
 	incarnation model.Incarnation
 	sequence    uint64
-	isClosed    bool
+	site        model.SiteID
+	// With roleLeaf, the advertisement only withdraws the previous one.
+	role     role
+	isClosed bool
+	// isIsolated means that some members of its own site cannot contact it.
+	isIsolated bool
 	// publicAddress is valid behind a NAT.
 	publicAddress netip.AddrPort
+	secondPort    uint16
 	uplinks       []edge
 	// suspects are the neighbors whose links have failed, whichever end has chosen them.
 	suspects []NodeID
@@ -43,7 +50,8 @@ type edge struct {
 }
 
 func (a *advertisement) hasSameContent(other *advertisement) bool {
-	return a.incarnation == other.incarnation && a.isClosed == other.isClosed && a.publicAddress == other.publicAddress &&
+	return a.incarnation == other.incarnation && a.site == other.site && a.role == other.role &&
+		a.isClosed == other.isClosed && a.isIsolated == other.isIsolated && a.publicAddress == other.publicAddress && a.secondPort == other.secondPort &&
 		slices.Equal(a.uplinks, other.uplinks) && slices.Equal(a.suspects, other.suspects)
 }
 
@@ -72,11 +80,22 @@ type table struct {
 // reset keeps the version, so that a late acknowledgment covers no new entry.
 func (t *table) reset(random *rand.Rand) { *t = table{id: random.Uint32() | 1, version: t.version} }
 
+// find returns nil for a leaf.
 func (t *table) find(id NodeID) *advertisement {
-	if found := t.byOrigin[id]; found != nil {
+	if found := t.byOrigin[id]; found != nil && found.role != roleLeaf {
 		return found.advertisement
 	}
 	return nil
+}
+
+func (t *table) hasUplink(origin, neighbor NodeID) bool {
+	subject := t.find(origin)
+	return subject != nil && slices.ContainsFunc(subject.uplinks, func(uplink edge) bool { return uplink.neighbor == neighbor })
+}
+
+// isLinked reports whether either end advertises a link, and neither its failure.
+func (t *table) isLinked(left, right NodeID) bool {
+	return (t.hasUplink(left, right) || t.hasUplink(right, left)) && !t.isLinkFailed(left, right)
 }
 
 // listChanges returns the entries with a version above version.
@@ -125,12 +144,14 @@ func (t *table) isLinkFailed(left, right NodeID) bool {
 
 // applyUpdate stores and passes on an advertisement that is newer than the stored one.
 func (r *Router) applyUpdate(change update, sourceTableID uint32, now time.Duration) {
-	stored := r.table.find(change.origin)
+	stored := r.table.byOrigin[change.origin]
 	switch {
 	case change.origin == r.id:
-		// It is of an earlier process, whose sequence numbers this one must pass.
-		if change.sequence >= r.publisher.sequence && (stored == nil || !change.hasSameContent(stored) || change.sequence > stored.sequence) {
-			r.publisher.sequence = change.sequence
+		// It may be of an earlier process, whose sequence numbers this one must pass, or have outlived its withdrawal.
+		if stored == nil && change.role != roleLeaf || change.sequence > r.publisher.sequence ||
+			change.sequence == r.publisher.sequence && change.incarnation != r.self.Incarnation {
+			r.recordRival(change.advertisement, now)
+			r.publisher.sequence = max(r.publisher.sequence, change.sequence)
 			r.requestPublication(now)
 		}
 	case stored == nil && len(r.table.entries) >= maxTableSize, change.expiresAt <= now:
@@ -139,8 +160,25 @@ func (r *Router) applyUpdate(change update, sourceTableID uint32, now time.Durat
 	}
 }
 
+// recordRival detects a clone that the view lists. The protocol cannot, if no direct path joins the two processes,
+// because a relayed datagram names only their common ID.
+func (r *Router) recordRival(rival *advertisement, now time.Duration) {
+	state := &r.publisher
+	if r.isListed || !isListed(r.members, rival) || rival.sequence < state.sequence || state.isDue {
+		return
+	}
+	if now-state.overtakenAt > rivalPeriod {
+		state.overtakenCount = 0
+	}
+	state.overtakenAt = now
+	state.overtakenCount++
+	if state.overtakenCount == rivalCount {
+		r.host.ReportClone()
+	}
+}
+
 func (r *Router) storeAdvertisement(change update, sourceTableID uint32, now time.Duration) {
-	if stored := r.table.find(change.origin); stored == nil || !stored.hasSameContent(change.advertisement) {
+	if stored := r.table.byOrigin[change.origin]; stored == nil || !stored.hasSameContent(change.advertisement) {
 		r.routes.isStale = true
 		if len(change.suspects) > 0 {
 			r.explorer.resetBackoff()
@@ -158,16 +196,23 @@ type publisher struct {
 	sequence             uint64
 	isDue                bool
 	publishedAt, renewAt time.Duration
+	overtakenAt          time.Duration
+	overtakenCount       int
 	budget               tokenBucket
 }
 
 func (r *Router) makeAdvertisement(now time.Duration) *advertisement {
-	own := &advertisement{origin: r.id, incarnation: r.self.Incarnation, isClosed: r.IsClosed(now), publicAddress: r.publicAddress}
+	own := &advertisement{origin: r.id, incarnation: r.self.Incarnation, site: r.site, role: r.role}
+	if r.role == roleLeaf {
+		return own
+	}
+	own.isClosed, own.publicAddress, own.secondPort = r.IsClosed(now), r.publicAddress, r.secondPort
+	own.isIsolated = now < r.isolatedUntil
 	for _, p := range r.links {
-		if p.link.isUplink {
+		if p.link.isUplink && len(own.uplinks) < maxUplinkCount {
 			own.uplinks = append(own.uplinks, edge{p.id, p.link.cost})
 		}
-		if p.isFailed && len(own.suspects) < maxSuspectCount {
+		if p.isFailed && !p.link.isToLeaf && len(own.suspects) < maxSuspectCount {
 			own.suspects = append(own.suspects, p.id)
 		}
 	}
@@ -182,7 +227,11 @@ func (r *Router) requestPublication(now time.Duration) {
 }
 
 func (r *Router) requestPublicationIfChanged(now time.Duration) {
-	if stored := r.table.find(r.id); stored == nil || now >= r.publisher.renewAt || !stored.hasSameContent(r.makeAdvertisement(now)) {
+	stored := r.table.find(r.id)
+	if stored == nil && r.role == roleLeaf {
+		return
+	}
+	if stored == nil || now >= r.publisher.renewAt || !stored.hasSameContent(r.makeAdvertisement(now)) {
 		r.requestPublication(now)
 	}
 }
@@ -194,7 +243,7 @@ func (r *Router) publishIfDue(now time.Duration) {
 		return
 	}
 	lifetime := nonmemberLifetime
-	if r.isListed {
+	if r.isListed && r.role != roleLeaf {
 		lifetime = memberLifetime
 	}
 	state.sequence++

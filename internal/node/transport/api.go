@@ -45,7 +45,7 @@ type Message struct {
 }
 
 // Handler receives the messages of one channel that arrived together. All
-// handlers run on the one receive goroutine, so a handler must not block. It
+// handlers run one at a time on a receive goroutine, so a handler must not block. It
 // may call any method but Close, and must not retain the slice or the payloads.
 type Handler func(messages []Message)
 
@@ -64,4 +64,8 @@ type Config struct {
 	// admission errors of package identity. It is not authenticated: it may explain a failed join,
 	// but must never stop a node that has joined. It runs on the receive goroutine.
 	OnRejected func(address netip.AddrPort, reason error)
+	// OnSiteDetected, if set, runs on a goroutine of its own after each change of GetDetectedSite.
+	OnSiteDetected func()
+	// OnCloned, if set, runs on a goroutine of its own; see routing.Host.ReportClone.
+	OnCloned func()
 }

@@ -34,13 +34,16 @@ type route struct {
 	remote netip.AddrPort
 	// local is the address at which the peer reached a wildcard socket. If it is invalid, the system chooses the source.
 	local netip.Addr
+	// isSecondPort selects link.secondSocket.
+	isSecondPort bool
 }
 
 // packet is a pooled outgoing datagram.
 type packet struct {
-	next        *packet
-	destination netip.AddrPort
-	source      netip.Addr // see route.local
+	next         *packet
+	destination  netip.AddrPort
+	source       netip.Addr // see route.local
+	isSecondPort bool
 	// backlog, if set, counts this packet until it has left the rate queue.
 	backlog *atomic.Int32
 	due     time.Duration // when the link emulator sends it
@@ -59,9 +62,11 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
 	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
-	p.content, p.flow, p.isRedundant = contentMessages, 0, false
+	p.isSecondPort, p.content, p.flow, p.isRedundant = path.isSecondPort, contentMessages, 0, false
 	return p
 }
+
+func (p *packet) getRoute() route { return route{p.destination, p.source, p.isSecondPort} }
 
 func (p *packet) leaveBacklog() {
 	if p.backlog != nil {

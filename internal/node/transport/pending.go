@@ -88,6 +88,9 @@ func (t *Transport) sendHellos(to *model.Peer, handshakeID uint64, excluded neti
 	}
 	if member := t.view.findMember(to.Device); member != nil {
 		addresses[2] = t.resolver.resolve(member.Address, now)
+		if addresses[4].IsValid() {
+			addresses[0] = addresses[2] // The router probes the listed address, if this device should.
+		}
 	}
 	if device := t.devices[to.Device]; device != nil && device.newest != nil {
 		addresses[3] = device.newest.address

@@ -35,7 +35,7 @@ func (t *Transport) SetSplitting(isSplitting bool) {
 // splitPacket passes the pieces of a sealed packet to queue, and releases it.
 func splitPacket(p *packet, queue func(piece *packet)) {
 	for index := range countPieces(p.size) {
-		piece := newPacket(route{p.destination, p.source}, p.class, pieceHeaderSize)
+		piece := newPacket(p.getRoute(), p.class, pieceHeaderSize)
 		piece.data[0], piece.data[1] = kindPiece, WireVersion
 		copy(piece.data[2:10], p.data[p.size-tagSize:]) // A tag is as good as a random ID.
 		binary.BigEndian.PutUint16(piece.data[10:], uint16(p.size))

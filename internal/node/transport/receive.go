@@ -18,6 +18,8 @@ type datagram struct {
 // handleDatagrams processes one batch from the socket, and then calls the handlers outside the mutex.
 func (t *Transport) handleDatagrams(datagrams []datagram) {
 	byteCount, fullSizeCount := 0, 0
+	t.receiveMutex.Lock()
+	defer t.receiveMutex.Unlock()
 	t.mutex.Lock()
 	if t.isClosed {
 		t.mutex.Unlock()

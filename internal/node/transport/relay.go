@@ -46,6 +46,13 @@ func (t *Transport) SetLocation(address string, site uint32) {
 	t.router.SetSelf(t.self, t.clock.now())
 }
 
+// SetSubnets sets those of this device's interfaces.
+func (t *Transport) SetSubnets(subnets []netip.Prefix) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.router.SetSubnets(subnets)
+}
+
 // MarkClosed reports that members cannot reach the advertised address, so that they start on a relay.
 func (t *Transport) MarkClosed() {
 	t.mutex.Lock()
@@ -95,8 +102,8 @@ func (t *Transport) handleRouterTimeout() {
 // routerHost implements routing.Host. The transport's mutex is held.
 type routerHost struct{ *Transport }
 
-func (h routerHost) SendMessage(to *model.Peer, message []byte) {
-	if s, path := h.findHopSession(to, h.clock.now()); s != nil {
+func (h routerHost) SendMessage(to *model.Peer, message []byte, usesSecondPort bool) {
+	if s, path := h.findHopSession(to, usesSecondPort, h.clock.now()); s != nil {
 		p := newPacket(path, classControl, dataHeaderSize)
 		p.content = contentRouting
 		copy(p.appendFrame(frameRouting, Control, len(message)), message)
@@ -105,8 +112,31 @@ func (h routerHost) SendMessage(to *model.Peer, message []byte) {
 	}
 }
 
+func (h routerHost) SetSite(site uint32) {
+	if h.onSiteDetected != nil {
+		h.detectedSite.Store(site)
+		go h.onSiteDetected()
+	}
+}
+
+func (h routerHost) ReportClone() {
+	if h.onCloned != nil {
+		go h.onCloned()
+	}
+}
+
+// GetDetectedSite returns the value of model.Member.Site that a device without a label has found. It is 0 without a NAT.
+func (t *Transport) GetDetectedSite() uint32 { return t.detectedSite.Load() }
+
+// ListContacts returns the result of routing.Router.ListContacts.
+func (t *Transport) ListContacts() []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.router.ListContacts()
+}
+
 // findHopSession returns the session and the direct route for to. Without a session, it starts a handshake and returns nil.
-func (t *Transport) findHopSession(to *model.Peer, now time.Duration) (*session, route) {
+func (t *Transport) findHopSession(to *model.Peer, usesSecondPort bool, now time.Duration) (*session, route) {
 	s := t.findSession(to, now)
 	if device := t.devices[to.Device]; s == nil && device != nil {
 		s = device.newest
@@ -120,6 +150,7 @@ func (t *Transport) findHopSession(to *model.Peer, now time.Duration) (*session,
 	if s == nil || s.directPeer == nil || s.directPeer.Address != to.Address {
 		path = route{remote: t.resolver.resolve(to.Address, now)}
 	}
+	path.isSecondPort = path.isSecondPort || usesSecondPort
 	if !path.remote.IsValid() || path.isRelayed() {
 		return nil, route{}
 	}
@@ -137,7 +168,7 @@ func (t *Transport) queuePacket(p *packet) {
 		return
 	}
 	now := t.clock.now()
-	t.sendToHop(t.router.SelectNextHop(destination, now), t.router.MakeHeader(destination), p, now)
+	t.sendToHop(t.router.SelectFirstHop(destination, now), t.router.MakeHeader(destination), p, now)
 }
 
 // sendToHop sends the datagram in inner to hop, which may be nil, behind header. It releases inner.
@@ -145,7 +176,7 @@ func (t *Transport) sendToHop(hop *model.Peer, header routing.Header, inner *pac
 	var s *session
 	var path route
 	if hop != nil {
-		s, path = t.findHopSession(hop, now)
+		s, path = t.findHopSession(hop, false, now)
 	}
 	if s == nil {
 		t.counters.countDrop(dropNoRoute)

@@ -174,7 +174,7 @@ func (t *Transport) sealOpenPackets() {
 func (t *Transport) sealPacket(s *session, p *packet) {
 	t.encryptPacket(s, p, s.hasReceivedData() && !t.isSplitting)
 	if p.isRedundant {
-		duplicate := newPacket(route{p.destination, p.source}, p.class, p.size)
+		duplicate := newPacket(p.getRoute(), p.class, p.size)
 		duplicate.content = contentSecondCopy
 		copy(duplicate.data[:], p.data[:p.size])
 		t.queueSealedPacket(s, duplicate)
@@ -184,7 +184,7 @@ func (t *Transport) sealPacket(s *session, p *packet) {
 
 func (t *Transport) queueSealedPacket(s *session, p *packet) {
 	// Each hop of a relayed path splits for itself.
-	if p.size > MaxPieceSize && (t.isSplitting || s.isSplitting) && !(route{remote: p.destination}).isRelayed() {
+	if p.size > MaxPieceSize && (t.isSplitting || s.isSplitting) && !p.getRoute().isRelayed() {
 		splitPacket(p, t.queuePacket)
 	} else {
 		t.queuePacket(p)

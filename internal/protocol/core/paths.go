@@ -7,6 +7,9 @@ func (c *Core) GetQuorumUntil() (quorumUntil time.Duration, isMember bool) {
 	return c.env.QuorumUntil, c.env.IsMember
 }
 
-// SetIsolated reports whether only relays connect this device to the majority. It then has
+// SetSite changes the value of model.Member.Site that the view lists for this device.
+func (c *Core) SetSite(site uint32) { c.membership.SetSite(site) }
+
+// SetIsolated reports whether only rounds connect this device to the majority. It then has
 // no majority, so it refuses jobs at once, and it leaves the leader's role to others.
 func (c *Core) SetIsolated(isIsolated bool) { c.membership.SetIsolated(isIsolated) }

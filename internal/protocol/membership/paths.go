@@ -5,6 +5,15 @@ import "time"
 // isolatedHeartbeats is how much later than the others an isolated or slow device stands for election.
 const isolatedHeartbeats = 4
 
+// SetSite changes this process's site. Its entry in the view follows.
+func (m *Membership) SetSite(site uint32) {
+	if self := *m.env.Self; self.Site != site {
+		self.Site, m.env.Self = site, &self
+		m.joiner.resetBackoff()
+		m.joiner.schedulePoll(0)
+	}
+}
+
 func (l *leader) setIsolated(isIsolated bool) {
 	l.env.IsIsolated = isIsolated
 	if isIsolated && l.isLeading && l.amendment == nil {

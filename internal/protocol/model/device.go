@@ -67,7 +67,8 @@ type Member struct {
 	Speed   uint32 // sandbox speed score; higher is faster, 0 is unknown
 	// Platform is equal for workers that compute the same bits for every job. 0 is unknown.
 	Platform uint32
-	// Site is a hash of the operator's label for the device's camp, or 0. It takes precedence over the address in finding neighbours.
+	// Site is a hash of the operator's label for the device's camp, or a token that its devices share behind a NAT, or 0.
+	// It takes precedence over the address in finding neighbours.
 	Site uint32
 	// IsSlow ranks the member behind all others for groups, and as leader, relay and poller. It still votes on views.
 	IsSlow bool

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -27,9 +28,12 @@ type pathDriver struct {
 	*process
 	router *routing.Router
 	// directPeers has the source of each device's latest direct datagram.
-	directPeers    map[model.DeviceID]*model.Peer
-	deadline       time.Duration // for which a callback is scheduled, or 0
-	forwardedCount int
+	directPeers map[model.DeviceID]*model.Peer
+	// secondAddress is "" until the router opens that port. secondPortPeers has the addresses that were last heard there.
+	secondAddress   string
+	secondPortPeers map[string]bool
+	deadline        time.Duration // for which a callback is scheduled, or 0
+	forwardedCount  int
 }
 
 // routingMessage is a message between routers. It embeds another only to pass as a wire.Message.
@@ -40,17 +44,22 @@ type routingMessage struct {
 
 // hop is the state of a relayed message.
 type hop struct {
-	header        routing.Header
-	origin        *model.Peer
-	originSite    int
-	class         messageClass
-	datagramCount int
+	header routing.Header
+	origin *model.Peer
+	// The message has started in originSite. otherSite is the first other one that it has reached, and isTransit is set at a third.
+	originSite, otherSite int
+	isTransit             bool
+	class                 messageClass
+	datagramCount         int
 }
 
 func (p *process) startRouter() {
 	s := p.simulation
-	p.paths = &pathDriver{process: p, directPeers: map[model.DeviceID]*model.Peer{}}
+	p.paths = &pathDriver{process: p, directPeers: map[model.DeviceID]*model.Peer{}, secondPortPeers: map[string]bool{}}
 	p.paths.router = routing.New(model.Member{Peer: *p.peer}, p.paths, rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())))
+	if slot := p.device.slot; s.topology.isChain && s.isHub(slot) && slot.site > 0 {
+		p.paths.router.SetSubnets([]netip.Prefix{netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", slot.site-1))})
+	}
 }
 
 func (d *pathDriver) getTime() time.Duration { return d.Now() + time.Hour }
@@ -72,18 +81,51 @@ func (d *pathDriver) advanceRouter() {
 }
 
 // SendMessage implements routing.Host.
-func (d *pathDriver) SendMessage(to *model.Peer, message []byte) {
+func (d *pathDriver) SendMessage(to *model.Peer, message []byte, usesSecondPort bool) {
 	arrival := event{
 		kind: eventArrival, envelope: wire.Envelope{Message: &routingMessage{data: slices.Clone(message)}},
 		size: len(message) + transport.ShortOverhead + udpOverhead,
 	}
-	d.addressArrival(&arrival, to)
+	d.addressArrivalFrom(&arrival, to, usesSecondPort || d.secondPortPeers[to.Address])
 	d.transmitCopy(to, arrival, classAll, 1)
 }
 
+// OpenSecondPort implements routing.Host.
+func (d *pathDriver) OpenSecondPort() uint16 {
+	t, port := d.simulation.topology, uint16(52000+d.random.IntN(13000))
+	host, _ := splitAddress(d.device.address)
+	d.secondAddress = fmt.Sprint(host, ":", port)
+	if t.bySecondAddress == nil {
+		t.bySecondAddress = map[string]*device{}
+	}
+	t.bySecondAddress[d.secondAddress] = d.device
+	return port
+}
+
+// SetSite implements routing.Host.
+func (d *pathDriver) SetSite(site uint32) {
+	d.tracef("%s detects the site %08x", d.device.name, site)
+	d.scheduleCallback(0, func() { d.core.SetSite(site) })
+}
+
+// ReportClone implements routing.Host.
+func (d *pathDriver) ReportClone() { d.OnDeviceCloned() }
+
 // addressArrival sets the receiver and the sender of a direct datagram, as the topology translates them.
 func (d *pathDriver) addressArrival(arrival *event, to *model.Peer) {
-	receiver, source := d.simulation.routeDatagram(d.device, to.Address)
+	d.addressArrivalFrom(arrival, to, d.secondPortPeers[to.Address])
+}
+
+func (d *pathDriver) addressArrivalFrom(arrival *event, to *model.Peer, usesSecondPort bool) {
+	source := d.device.address
+	if usesSecondPort {
+		source = d.secondAddress
+	}
+	destination, source := d.simulation.routeDatagram(d.device, source, to.Address)
+	receiver := d.simulation.findOwner(destination)
+	if receiver != nil && receiver.process != nil {
+		receiver.process.paths.secondPortPeers[source] = destination != receiver.address
+	}
 	if receiver != nil && receiver.id != to.Device && to.Device != (model.DeviceID{}) {
 		receiver = nil
 	}
@@ -120,9 +162,9 @@ func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
 	targets := make([]*model.Peer, 0, 2)
 	target, destination := d.selectTarget(to)
 	if target == nil {
-		arrival.hop = &hop{d.router.MakeHeader(destination), d.peer, d.device.slot.site, class, datagramCount}
+		arrival.hop = &hop{d.router.MakeHeader(destination), d.peer, d.device.slot.site, d.device.slot.site, false, class, datagramCount}
 		arrival.size += datagramCount * relayOverhead
-		target = d.router.SelectNextHop(destination, d.getTime())
+		target = d.router.SelectFirstHop(destination, d.getTime())
 	} else if heard := d.directPeers[to.Device]; heard != nil && heard.Address != target.Address {
 		targets = append(targets, heard) // The device has restarted, or this is a clone.
 	}
@@ -132,19 +174,7 @@ func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
 	}
 	for _, target := range append(targets, target) {
 		d.addressArrival(&arrival, target)
-		d.countSiteBytes(&arrival)
 		d.transmitCopies(target, arrival, class, datagramCount)
-	}
-}
-
-func (d *pathDriver) countSiteBytes(arrival *event) {
-	site, t := d.device.slot.site, d.simulation.topology
-	switch {
-	case arrival.receiver == nil || arrival.receiver.slot.site == site:
-	case arrival.hop == nil || arrival.hop.originSite == site:
-		t.siteBytes += int64(arrival.size)
-	default:
-		t.transitBytes += int64(arrival.size)
 	}
 }
 
@@ -163,20 +193,27 @@ func (d *pathDriver) acceptArrival(e *event) bool {
 		return false
 	}
 	d.router.RecordData(from, now)
+	t, site := d.simulation.topology, d.device.slot.site
 	if e.hop == nil {
+		if sender := d.simulation.findProcess(from); sender != nil {
+			t.countDelivery(sender.device.slot.site, site, e.size, false)
+		}
 		return true
 	}
 	next := *e.hop
+	if site != next.otherSite {
+		next.isTransit, next.otherSite = next.otherSite != next.originSite, site
+	}
 	isLocal, target := d.router.AcceptRelayed(from.Device, &next.header, now)
 	switch {
 	case isLocal:
 		e.sender = d.getRelayedSender(&next)
+		t.countDelivery(next.originSite, site, e.size, next.isTransit)
 	case target != nil:
 		d.forwardedCount++
 		arrival := *e
 		arrival.kind, arrival.hop = eventArrival, &next
 		d.addressArrival(&arrival, target)
-		d.countSiteBytes(&arrival)
 		d.transmitCopy(target, arrival, next.class, next.datagramCount)
 	default:
 		d.traceLoss(next.origin, e.envelope, "no route from that device")
@@ -200,7 +237,7 @@ func (d *pathDriver) passesDatagram(receiver *process) bool {
 	target, destination := d.selectTarget(receiver.peer)
 	header, isRelayed := d.router.MakeHeader(destination), target == nil
 	if isRelayed {
-		target = d.router.SelectNextHop(destination, d.getTime())
+		target = d.router.SelectFirstHop(destination, d.getTime())
 	}
 	for target != nil {
 		var arrival event
@@ -216,6 +253,9 @@ func (d *pathDriver) passesDatagram(receiver *process) bool {
 		isLocal := !isRelayed
 		if isRelayed {
 			isLocal, target = current.router.AcceptRelayed(arrival.sender.Device, &header, current.getTime())
+			if target != nil {
+				current.forwardedCount++
+			}
 		}
 		if isLocal {
 			return current.process == receiver

@@ -36,11 +36,51 @@ type topology struct {
 	isolatesClients bool
 	// isChain connects the sites only through their hubs, which are also on the subnet of the previous site.
 	isChain bool
+	// sharesNAT puts sites 1 and 2 behind one public address, as a carrier does.
+	sharesNAT bool
 
 	routers         []*siteRouter // by site
 	byPublicAddress map[string]*siteRouter
-	// siteBytes counts the bytes between sites, and transitBytes those of them that a third site has passed on.
-	siteBytes, transitBytes int64
+	bySecondAddress map[string]*device
+	// traffic counts the delivered messages between two sites, by the kinds of both.
+	traffic map[[2]siteKind]*siteTraffic
+}
+
+// siteTraffic holds numbers of bytes. transitSize is the part that has crossed a third site.
+type siteTraffic struct{ size, transitSize int64 }
+
+func (t *topology) getKind(site int) siteKind {
+	if site < len(t.kinds) {
+		return t.kinds[site]
+	}
+	return siteRouted
+}
+
+// countDelivery counts a message of size bytes from one site to another.
+func (t *topology) countDelivery(from, to, size int, isTransit bool) {
+	if from == to || t.traffic == nil {
+		return
+	}
+	key := [2]siteKind{min(t.getKind(from), t.getKind(to)), max(t.getKind(from), t.getKind(to))}
+	if t.traffic[key] == nil {
+		t.traffic[key] = &siteTraffic{}
+	}
+	t.traffic[key].size += int64(size)
+	if isTransit {
+		t.traffic[key].transitSize += int64(size)
+	}
+}
+
+// getTransitShare returns the share of the bytes that has crossed a third site, between the sites that can or
+// cannot have a direct path. A NAT with random ports has one only to routed sites.
+func (t *topology) getTransitShare(canBeDirect bool) float64 {
+	var total siteTraffic
+	for kinds, traffic := range t.traffic {
+		if canBeDirect == (kinds[0] == siteRouted || !slices.Contains(kinds[:], siteRandomNAT)) {
+			total.size, total.transitSize = total.size+traffic.size, total.transitSize+traffic.transitSize
+		}
+	}
+	return float64(total.transitSize) / float64(max(1, total.size))
 }
 
 // siteRouter is the NAT or stateful firewall of a site.
@@ -68,11 +108,14 @@ func (t *topology) isRestricted() bool {
 // getSiteRouter returns nil for a routed site.
 func (s *simulation) getSiteRouter(site int) *siteRouter {
 	t := s.topology
-	if site >= len(t.kinds) || t.kinds[site] == siteRouted {
+	if t.getKind(site) == siteRouted {
 		return nil
 	}
 	if t.routers == nil {
 		t.routers, t.byPublicAddress = make([]*siteRouter, len(t.kinds)), map[string]*siteRouter{}
+	}
+	if site == 2 && t.sharesNAT {
+		site = 1
 	}
 	if t.routers[site] == nil {
 		t.routers[site] = &siteRouter{kind: t.kinds[site]}
@@ -118,18 +161,19 @@ func (s *simulation) listTopologyContacts(target *slot) (addresses []string) {
 	return addresses
 }
 
-// routeDatagram returns the device that receives a datagram from sender to address, or nil, and its source address there.
-func (s *simulation) routeDatagram(sender *device, address string) (receiver *device, source string) {
-	receiver, source = s.devicesByAddress[address], sender.address
+// routeDatagram takes a datagram from the address source of sender to address. It returns the address at which
+// it arrives, or "", and its source address there.
+func (s *simulation) routeDatagram(sender *device, source, address string) (destination, translatedSource string) {
+	receiver := s.findOwner(address)
 	switch {
 	case receiver != nil && s.sharesSubnet(sender.slot, receiver.slot):
-		return receiver, source
+		return address, source
 	case s.topology.isChain || receiver != nil && receiver.slot.site == sender.slot.site:
-		return nil, ""
+		return "", ""
 	}
 	own := s.getSiteRouter(sender.slot.site)
 	if own != nil {
-		source = own.translateOutbound(s, sender.address, address)
+		source = own.translateOutbound(s, source, address)
 	}
 	host, _ := splitAddress(address)
 	other := s.topology.byPublicAddress[host]
@@ -138,11 +182,19 @@ func (s *simulation) routeDatagram(sender *device, address string) (receiver *de
 	}
 	switch other {
 	case nil:
-		return receiver, source
+		return address, source
 	case own: // There is no hairpinning.
-		return nil, ""
+		return "", ""
 	}
-	return s.devicesByAddress[other.translateInbound(s.now, address, source)], source
+	return other.translateInbound(s.now, address, source), source
+}
+
+// findOwner returns the device that has address as its first or second one, or nil.
+func (s *simulation) findOwner(address string) *device {
+	if d := s.topology.bySecondAddress[address]; d != nil && d.process != nil && d.process.paths.secondAddress == address {
+		return d
+	}
+	return s.devicesByAddress[address]
 }
 
 func splitAddress(address string) (host, port string) {

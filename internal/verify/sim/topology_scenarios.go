@@ -28,6 +28,9 @@ func (w *swarm) drawTopology() {
 			t.kinds = append(t.kinds, drawChoice(random, sitePreservingNAT, sitePreservingNAT, siteRandomNAT, siteFirewalled))
 		}
 		t.isolatesClients = random.drawChance(0.2)
+		if len(t.kinds) > 2 && t.kinds[1] != siteFirewalled && random.drawChance(0.3) {
+			t.sharesNAT, t.kinds[2] = true, t.kinds[1]
+		}
 	}
 	w.topology = t
 	if t.isRestricted() {
@@ -64,7 +67,7 @@ func (s *simulation) keepTopologyIfConnected() {
 		return s.isHub(hub) && (hub.device == nil || hub.device.isRevoked || !isReachable(hub.device.process))
 	}) {
 		s.tracef("the network becomes routed")
-		s.topology = &topology{}
+		s.topology = &topology{bySecondAddress: s.topology.bySecondAddress}
 	}
 }
 
@@ -111,7 +114,7 @@ func (s *simulation) measureTopology() {
 	s.startLoad(s.getHeadlineLoad(), settlingTime+s.options.Duration+2*(failoverTime+settlingTime))
 	s.runFor(settlingTime)
 	t, startTime := s.topology, s.now
-	t.siteBytes, t.transitBytes = 0, 0
+	t.traffic = map[[2]siteKind]*siteTraffic{}
 	s.runMeasured(s.options.Duration)
 	maxMappingCount := 0
 	for _, router := range t.routers {
@@ -119,8 +122,9 @@ func (s *simulation) measureTopology() {
 			maxMappingCount = max(maxMappingCount, router.maxMappingCount)
 		}
 	}
-	s.addNote("%.1f%% of the messages' bytes between sites cross a third one; the fullest router has had %d mappings",
-		100*float64(t.transitBytes)/float64(max(1, t.siteBytes)), maxMappingCount)
+	s.addNote("a third site carries %.1f%% of the messages' bytes between sites, and %.0f%% where random ports prevent a hole",
+		100*t.getTransitShare(true), 100*t.getTransitShare(false))
+	s.addNote("the fullest NAT has had %d mappings; %d devices are gateways", maxMappingCount, len(s.listGateways()))
 	endTime, relay := s.now, s.findBusiestRelay()
 	s.measureFailover("the busiest relay", func(d *device) bool { return d == relay })
 	s.rebindSite(1)
@@ -131,6 +135,12 @@ func (s *simulation) measureTopology() {
 	}
 	s.runUntil(history.CommitTimeout, func() bool { return s.latestView.PresentCount == s.options.DeviceCount-1 })
 	s.finishScenario()
+}
+
+func (s *simulation) listGateways() []*device {
+	return slices.DeleteFunc(s.listDevices(), func(d *device) bool {
+		return d.process == nil || !d.process.paths.router.GetReport(d.process.paths.getTime()).IsGateway
+	})
 }
 
 // findBusiestRelay returns the device, other than the leader, that has forwarded the most messages.

@@ -1,0 +1,134 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// The simulator tests whole networks of routers; see topology_test.go in package sim.
+
+const startTime = 2 * time.Hour
+
+// recorder is a Host that keeps what it is given.
+type recorder struct{ messages [][]byte }
+
+func (h *recorder) SendMessage(_ *model.Peer, message []byte, _ bool) {
+	h.messages = append(h.messages, slices.Clone(message))
+}
+
+func (*recorder) OpenSecondPort() uint16 { return 0 }
+
+func (*recorder) SetSite(uint32) {}
+
+func (*recorder) ReportClone() {}
+
+func makeMember(id byte) *model.Member {
+	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, id}), 7420)
+	return &model.Member{Peer: model.Peer{Device: model.DeviceID{id}, Incarnation: 1, Address: address.String()}}
+}
+
+func startRouter() (*Router, *recorder, []*model.Member) {
+	host, members := &recorder{}, []*model.Member{makeMember(1), makeMember(2), makeMember(3)}
+	router := New(*members[0], host, rand.New(rand.NewPCG(1, 2)))
+	router.SetMembers(members, startTime)
+	return router, host, members
+}
+
+func makeLargestProbe() probe {
+	address := netip.MustParseAddrPort("[2001:db8::1]:7420")
+	subject := &advertisement{
+		origin: 2 << 56, incarnation: 3, sequence: 1 << 63, site: 1 << 63, role: roleGateway, isClosed: true,
+		publicAddress: address, secondPort: 50000,
+		uplinks: slices.Repeat([]edge{{1 << 56, 5}}, maxUplinkCount), suspects: slices.Repeat([]NodeID{3 << 56}, maxSuspectCount),
+	}
+	return probe{
+		isActive: true, hasClosedDevice: true, isUplink: true, tableID: 7, timestamp: startTime, version: 1 << 63, observed: address,
+		siteClaim: siteClaim{token: 1 << 31, rejectedToken: 1 << 31, publicAddress: address, reachesFirstGateway: true},
+		updates:   []update{{subject, startTime + memberLifetime}},
+	}
+}
+
+func TestProbeRoundTripsWithinItsBoundAndNoPrefixDecodes(t *testing.T) {
+	message := makeLargestProbe()
+	encoded := message.append(nil)
+	if decoded, isValid := decodeProbe(encoded, startTime); !isValid || !reflect.DeepEqual(decoded, message) {
+		t.Errorf("decoded %+v (valid: %t); expected %+v", decoded, isValid, message)
+	}
+	if size := message.updates[0].getMaxSize(); len(encoded) > maxProbeHeaderSize+size || size > maxUpdateSize {
+		t.Errorf("the probe has %d bytes, and its advertisement at most %d", len(encoded), size)
+	}
+	for size := 1; size < len(encoded); size++ {
+		if _, isValid := decodeProbe(encoded[:size], startTime); isValid {
+			t.Errorf("the first %d of %d bytes decode", size, len(encoded))
+		}
+	}
+}
+
+func TestAnsweredTrafficNeedsNoMessageAndNoTimer(t *testing.T) {
+	router, host, members := startRouter()
+	for now := startTime; now < startTime+time.Minute; now += 10 * time.Millisecond {
+		if choice := router.SelectPath(members[1].Device, now); choice != (Choice{}) {
+			t.Fatalf("choice is %+v; expected the listed address", choice)
+		}
+		router.RecordData(&members[1].Peer, now)
+	}
+	if len(host.messages) > 0 || router.GetDeadline() != 0 {
+		t.Errorf("the router has sent %d messages, and has the deadline %v; expected neither", len(host.messages), router.GetDeadline())
+	}
+}
+
+func TestRouterBecomesDormantWithoutAClosedDevice(t *testing.T) {
+	router, _, _ := startRouter()
+	router.MarkClosed(startTime)
+	now := startTime
+	for ; router.GetDeadline() != 0 && now < startTime+2*closedTime; now = max(now, router.GetDeadline()) {
+		router.Advance(now)
+	}
+	if age := now - startTime; age < closedTime || age > closedTime+time.Minute {
+		t.Errorf("the router was active for %v; expected %v", age, closedTime)
+	}
+}
+
+func TestRelayKeepsBoundedStateForUnknownDevices(t *testing.T) {
+	router, _, members := startRouter()
+	for id := range NodeID(3 * maxNonmemberPaths) {
+		router.AcceptRelayed(members[1].Device, &Header{Source: 2*id + 1, Destination: 2*id + 2, HopLimit: 1}, startTime)
+	}
+	if count := len(router.paths); count > maxNonmemberPaths+2*len(members) {
+		t.Errorf("the router has %d paths; expected at most %d", count, maxNonmemberPaths+2*len(members))
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	request := makeLargestProbe()
+	f.Add(request.append(nil))
+	f.Add(Header{Source: 3 << 56, Destination: 1 << 56}.Append([]byte{kindNotice}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		router, host, members := startRouter()
+		for now := startTime; now < startTime+3*tickInterval; now += tickInterval {
+			router.HandleMessage(&members[1].Peer, netip.Addr{}, data, now)
+			router.Advance(now)
+			router.SelectFirstHop(GetNodeID(members[2].Device), now)
+			router.GetReport(now)
+		}
+		for _, message := range host.messages {
+			if len(message) > MaxMessageSize {
+				t.Errorf("a message has %d bytes; expected at most %d", len(message), MaxMessageSize)
+			}
+		}
+	})
+}
+
+func BenchmarkDormantSendAndReceipt(b *testing.B) {
+	router, _, members := startRouter()
+	for now := startTime; b.Loop(); now += time.Microsecond {
+		router.SelectPath(members[1].Device, now)
+		router.RecordData(&members[1].Peer, now)
+	}
+}
