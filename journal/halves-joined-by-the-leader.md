@@ -10,6 +10,10 @@ A member [leaves as isolated](bridged-members.md) only if it misses more than ha
 
 Counting exactly half as isolated would make both halves leave, and stop a mesh that commits most jobs. The leader would have to collect the members' findings and choose a half, or a submitter would have to hand its job to the other half through the leader. Both need new messages, and neither was built.
 
+## Later
+
+[Relays](relays-and-gateways.md) fixed it: the leader forwards between the halves, and `TestHalvesThatShareOnlyTheLeaderCommitAllJobs` requires every job of both to commit. The section below describes the test before that.
+
 ## Test
 
 `TestKnownBugHalvesThatShareOnlyTheLeaderTimeOut` in `internal/verify/sim` is expected to fail. The simulator has no path probes, so a fix in the driver needs a test of real nodes instead.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -35,6 +36,8 @@ type path struct {
 	// peer has the source address of the latest direct datagram, which arrived at heardAt. It is nil without one.
 	peer    *model.Peer
 	heardAt time.Duration
+	// addressee is the receiver of an unanswered message. It locates a device that is no present member.
+	addressee *model.Peer
 	// provenAt is the time of the latest datagram which showed that the peer, too, relies on this path.
 	provenAt  time.Duration
 	roundTrip time.Duration
@@ -101,7 +104,7 @@ func (r *Router) findPeer(p *path, now time.Duration) *model.Peer {
 			return &member.Peer
 		}
 	}
-	return p.peer
+	return cmp.Or(p.peer, p.addressee)
 }
 
 // RecordData notes a direct, authenticated datagram other than a routing message. from has its source address,

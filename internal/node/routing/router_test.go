@@ -73,7 +73,7 @@ func TestProbeRoundTripsWithinItsBoundAndNoPrefixDecodes(t *testing.T) {
 func TestAnsweredTrafficNeedsNoMessageAndNoTimer(t *testing.T) {
 	router, host, members := startRouter()
 	for now := startTime; now < startTime+time.Minute; now += 10 * time.Millisecond {
-		if choice := router.SelectPath(members[1].Device, now); choice != (Choice{}) {
+		if choice := router.SelectPath(&members[1].Peer, now); choice != (Choice{}) {
 			t.Fatalf("choice is %+v; expected the listed address", choice)
 		}
 		router.RecordData(&members[1].Peer, now)
@@ -128,7 +128,7 @@ func FuzzHandleMessage(f *testing.F) {
 func BenchmarkDormantSendAndReceipt(b *testing.B) {
 	router, _, members := startRouter()
 	for now := startTime; b.Loop(); now += time.Microsecond {
-		router.SelectPath(members[1].Device, now)
+		router.SelectPath(&members[1].Peer, now)
 		router.RecordData(&members[1].Peer, now)
 	}
 }

@@ -14,13 +14,16 @@ type Choice struct {
 	Address string
 }
 
-// SelectPath chooses the path of one message to device, and probes the direct one if that is in doubt.
-func (r *Router) SelectPath(device model.DeviceID, now time.Duration) Choice {
-	id := GetNodeID(device)
+// SelectPath chooses the path of one message to the device of to, and probes the direct one if that is in doubt.
+func (r *Router) SelectPath(to *model.Peer, now time.Duration) Choice {
+	id := GetNodeID(to.Device)
 	if id == r.id {
 		return Choice{}
 	}
 	p := r.getPath(id, now)
+	if p.unansweredCount > 0 && (p.addressee == nil || *p.addressee != *to) {
+		p.addressee = new(*to)
+	}
 	if hop, _ := r.findHop(p, r.id, now); hop != p {
 		return Choice{IsRelayed: true}
 	}

@@ -86,7 +86,7 @@ func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
 	if to.Device == (model.DeviceID{}) {
 		return nil
 	}
-	choice, s := t.router.SelectPath(to.Device, now), t.findSession(to, now)
+	choice, s := t.router.SelectPath(to, now), t.findSession(to, now)
 	if s == nil {
 		return nil
 	}

@@ -34,7 +34,6 @@
 //     shard and one ballot per uncommitted record for each of the last 16 branches.
 //   - Sources of a catch-up: 32 offers and 64 merged copies per shard, or the members of its uncovered
 //     groups if they are more.
-//   - Isolated devices, and routes to them: 4,096 each.
 //   - Silent members, suspects, worker candidates: Members of the installed view.
 //   - Waiting joins, deferred messages, contacts: 8,192, 256 and 64.
 //   - Transport sessions: One per member, plus 2,048.

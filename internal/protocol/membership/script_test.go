@@ -24,7 +24,6 @@ type idleListener struct{}
 func (idleListener) StoreTransition(Transition)                {}
 func (idleListener) OnViewInstalled(Transition)                {}
 func (idleListener) ObserveRound(*model.Member, *wire.Call)    {}
-func (idleListener) ObserveIsolatedDevice(*model.Peer)         {}
 func (idleListener) ListBlockedShards(int) []model.Shard       { return nil }
 func (idleListener) HandleEnvelope(*model.Peer, wire.Envelope) {}
 

@@ -231,10 +231,7 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 			return &member.Peer
 		}
 	}
-	if successor := r.chooseSuccessor(s, isUsable); successor != nil {
-		return successor
-	}
-	return r.chooseIsolatedSource(s, isUsable)
+	return r.chooseSuccessor(s, isUsable)
 }
 
 // completeTransfer applies C2 after all records of source have been merged. State was read first.

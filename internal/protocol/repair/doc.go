@@ -12,7 +12,6 @@
 //	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
 //	C8      handover of a device that leaves         departure.go
 //	C9      overflow copies of outputs               package restore
-//	C10     sources that only one member reaches     forwarding.go
 //	C11     standby copies for groups without space  standby.go
 //	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go, starvation.go
 //

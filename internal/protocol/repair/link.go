@@ -179,7 +179,7 @@ func (r *Repair) transmitRequest(l *link) {
 	r.detectStarvation(l)
 	request := *l.request
 	request.ID, request.PageSize, request.NeedsExpeditedReply = r.env.AllocateID(), uint32(l.pageSize), l.isStarved
-	r.sendThrough(r.findNextHop(l.peer), l.peer, &request, l.isStarved)
+	r.env.SendBulk(l.peer, &request, l.isStarved)
 	l.attempts = append(l.attempts, attempt{request.ID, r.env.Now()})
 	r.env.StartTimer(&l.timer, r.computeReplyTimeout(len(l.attempts), l.pageSize), func() { r.transmitRequest(l) })
 }

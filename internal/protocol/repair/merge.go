@@ -48,7 +48,7 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 		r.finishPage(t, page)
 		return
 	}
-	sources := []model.Peer{*r.findNextHop(page.peer)}
+	sources := []model.Peer{*page.peer}
 	for _, member := range r.env.View.GetGroup(t.shard.id).Members {
 		if member.Device != r.env.Self.Device && member.Device != page.peer.Device {
 			sources = append(sources, member.Peer)
@@ -124,7 +124,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 			t.shard.checkedPrefix = checkedPrefix{} // The record may be unverified and precede the cursor.
 		}
 		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
-			r.restorer.RestoreShardBlobs(t.shard.id, r.findNextHop(page.peer))
+			r.restorer.RestoreShardBlobs(t.shard.id, page.peer)
 		}
 		encoded = wire.RecordFormat.Append(encoded[:0], record)
 		r.repairedBytes += uint64(len(encoded))

@@ -26,7 +26,7 @@ func (r *Repair) describeShard(id model.Shard, includesGaps bool) (state wire.Sh
 }
 
 // serveRequest answers the comparison, and as many queries as fit in one reply, and always the first.
-func (r *Repair) serveRequest(nextHop, to *model.Peer, request *wire.SyncRequest) {
+func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberSince: r.formerMemberSince, FormerMemberEpoch: r.formerMemberEpoch, RestoredBefore: r.env.RestoredBefore, Former: r.former}
 	if slices.ContainsFunc(request.ComparedShards, func(id model.Shard) bool { return int(id) >= len(r.shards) }) {
 		return
@@ -51,7 +51,7 @@ func (r *Repair) serveRequest(nextHop, to *model.Peer, request *wire.SyncRequest
 		budget -= pageOverhead + gapSize*len(page.State.Gaps)
 		reply.Pages = append(reply.Pages, page)
 	}
-	r.sendThrough(nextHop, to, reply, request.NeedsExpeditedReply)
+	r.env.SendBulk(to, reply, request.NeedsExpeditedReply)
 }
 
 // fillPage adds records until the budget is spent, and advances the page's cursor.

@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/node/reachability"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The test sets the flag that the driver's probes set on a real node.
@@ -69,6 +68,7 @@ func TestMembersThatCannotVerifyLeaveTheirGroups(t *testing.T) {
 }
 
 // The leader's barriers let the isolated majority of a group mark its other members, before it leaves.
+// It leaves here before any relay is found, and returns as a real device does, once its probes are answered.
 func TestIsolatedMembersSupplyTheShardsThatTheyWrote(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]isolationCase{
@@ -106,7 +106,7 @@ type isolationCase struct {
 
 // checkShard reports whether the isolated members have confirmed a write, which is the premise of its checks.
 func (c isolationCase) checkShard(s *simulation) (isChecked bool) {
-	s.tuning.ShardCount, s.groupSize = 1, 5
+	s.tuning.ShardCount, s.groupSize, s.topology = 1, 5, &topology{}
 	s.formMesh(15)
 	if c.hasBranch {
 		s.commitNewJob(clientWait)
@@ -142,7 +142,16 @@ func (c isolationCase) checkShard(s *simulation) (isChecked bool) {
 	for _, d := range isolated {
 		d.process.scheduleCallback(0, func() { d.process.core.SetIsolated(true) })
 	}
-	s.runFor(history.CommitTimeout)
+	const isolationTime = 10 * time.Second
+	s.runFor(isolationTime)
+	s.linkFaults = slices.DeleteFunc(s.linkFaults, func(fault *linkFault) bool { return fault.classes == classAcceptDone })
+	for deadline := s.now + history.CommitTimeout - isolationTime; s.now < deadline; s.runFor(reachability.TickInterval) {
+		for _, d := range isolated {
+			if p, other := d.process, others[0].process; p.paths.passesDatagram(other) && other.paths.passesDatagram(p) {
+				p.scheduleCallback(0, func() { p.core.SetIsolated(false) })
+			}
+		}
+	}
 	answer := s.requestAnswer(others[0].process, job, nil, 0)
 	if answer.State != model.StateCommitted {
 		s.fail("no-progress", "job %s has state %d and cause %d, although the leader reaches the %d devices that know it", job.id, answer.State, answer.Cause, len(isolated))
@@ -160,12 +169,12 @@ func (c isolationCase) checkShard(s *simulation) (isChecked bool) {
 	return true
 }
 
-// Each half reaches exactly half of its peers, which no driver takes for isolation, and the leader hears every member.
-func TestKnownBugHalvesThatShareOnlyTheLeaderTimeOut(t *testing.T) {
+// Each half reaches exactly half of its peers directly, and the leader hears every member.
+func TestHalvesThatShareOnlyTheLeaderCommitAllJobs(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
 		const halfSize, jobCount = 7, 20
-		s.tuning.ShardCount, s.groupSize = 64, 7
+		s.tuning.ShardCount, s.groupSize, s.topology = 64, 7, &topology{}
 		s.formMesh(2*halfSize + 1)
 		s.runFor(5 * time.Second)
 		followers := slices.DeleteFunc(s.listDevices(), (*device).isLeader)
@@ -173,7 +182,6 @@ func TestKnownBugHalvesThatShareOnlyTheLeaderTimeOut(t *testing.T) {
 		s.dropMessages(first, second, classAll)
 		s.dropMessages(second, first, classAll)
 		s.runFor(history.CommitTimeout)
-		// Either half and the leader are a majority, so one of them must commit all of its jobs.
 		var failureCounts [2]int
 		for index := range 2 * jobCount {
 			job := s.createJob()
@@ -181,10 +189,8 @@ func TestKnownBugHalvesThatShareOnlyTheLeaderTimeOut(t *testing.T) {
 				failureCounts[index%2]++
 			}
 		}
-		var violation error
-		if min(failureCounts[0], failureCounts[1]) > 0 {
-			violation = fmt.Errorf("%d and %d of each half's %d jobs have not committed; expected 0 in one half", failureCounts[0], failureCounts[1], jobCount)
+		if failureCounts != [2]int{} {
+			t.Errorf("%v of each half's %d jobs have not committed; expected none", failureCounts, jobCount)
 		}
-		knownbug.Expect(t, violation)
 	})
 }

@@ -140,7 +140,7 @@ func (d *pathDriver) addressArrivalFrom(arrival *event, to *model.Peer, usesSeco
 func (d *pathDriver) selectTarget(to *model.Peer) (target *model.Peer, destination routing.NodeID) {
 	target = to
 	if to.Device != (model.DeviceID{}) {
-		choice := d.router.SelectPath(to.Device, d.getTime())
+		choice := d.router.SelectPath(to, d.getTime())
 		if choice.IsRelayed {
 			return nil, routing.GetNodeID(to.Device)
 		}
