@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,12 +106,34 @@ func TestRunningLogCountsEachDayOnce(t *testing.T) {
 	requireNoError(t, err)
 	yesterday := today.AddDate(0, 0, -1).Format(time.DateOnly)
 	log := "date,site,item,qty received,unit\n" + yesterday + ",Hilltop,Rice,300,kg\n"
-	u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", yesterday)
+	firstID, _ := u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", yesterday)
 	id, asked := u.sendFile(3, "log.csv", log+today.Format(time.DateOnly)+",Hilltop,Rice,100,kg\n", "submit", "tally", "--add")
 	requireContains(t, asked.stderr, "running log")
 	u.runCeres(0, "answer", id, "--answer=log=day")
 	u.requireSum(0, "100")
 	u.requireSum(0, "300", yesterday)
+
+	// A delivery of yesterday is entered late.
+	log += today.Format(time.DateOnly) + ",Hilltop,Rice,100,kg\n" + yesterday + ",Hilltop,Rice,70,kg\n"
+	counted := decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).Sheets
+	id = counted[slices.IndexFunc(counted, func(sheet client.Sheet) bool { return sheet.State == client.SheetCounted })].ID
+	_, asked = u.sendFile(7, "log.csv", log, "correct", id)
+	requireContains(t, asked.stderr, "rows of earlier days are not those that were sent")
+	_, asked = u.sendFile(7, "log.csv", log, "correct", firstID)
+	u.runRemedy(asked.stderr, "To count it as it is")
+	u.requireSum(0, "370", yesterday)
+	u.requireSum(0, "100")
+}
+
+func TestUndatedRunningLogIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, u.runCeres(5, "sum", "--json").stdout).Day)
+	requireNoError(t, err)
+	log := formatSheet("Hilltop", 300)
+	id, _ := u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", today.AddDate(0, 0, -1).Format(time.DateOnly))
+	u.sendFile(0, "log.csv", log+"Hilltop,Oil,5,l\n", "submit", "tally", "--add")
+	requireContains(t, u.runCeres(7, "sum").stderr, "its first rows are the deliveries of "+id)
 }
 
 func TestWebPageAsksTheQuestionsOfTally(t *testing.T) {

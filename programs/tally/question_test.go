@@ -52,6 +52,10 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 		{"a running log with unclear dates", logHeader + "01/09/2027,A,x,300\n09/01/2027,A,x,100\n", forDay, "log=day dates=day-first", "A,x,100,\n"},
 		{"a running log without years", logHeader + "31 Dec,A,x,300\n9 Jan,A,x,100\n", forDay, "year=nearest log=day", "A,x,100,\n"},
 		{"a running log of stock", strings.Replace(runningLog, "qty received", "stock", 1), forDay, "log=day", "A,water,100,\n"},
+		{"a ledger with two inflows", inputHeader + "A,x,100\nA,x,-5\nA,x,90\n", "", "ledger=add", "A,x,185,\n"},
+		{"an old count", "date,site,item,stock\n2027-01-07,A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
+		{"a count with an old title", "Stock count 1 October 2026\n" + inputHeader + "A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
+		{"deliveries with yesterday's title", "Deliveries 2027-01-08\n" + deliveryHeader + "A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
 		{"an untitled column", ",site,item,qty,\n1,A,x,5,dry\n", "", "column:-1=ignore file:column:-5=ignore", "A,x,5,\n"},
 		{"expired goods", "site,item,qty,expiry\nA,x,5,2027-01-08\nA,y,7,2027-01-09\n", forDay, "expired=skip", "A,y,7,\n"},
 		{"two worksheets", string(newWorkbook(makeWorksheet(twoSites), makeWorksheet(inputHeader+"C,x,5")).encodeFile(t)), "", "worksheets:9776c0cb=2", "C,x,5,\n"},
@@ -83,6 +87,8 @@ func TestCleanSheetsNeedNoAnswer(t *testing.T) {
 		inputHeader + "A,Wet wipes,1\nA,Whole milk,2\nA,All-purpose flour,4\n":                      "A,All-purpose flour,4,\nA,Wet wipes,1,\nA,Whole milk,2,\n",
 		"site,item,qty,Remarks\n#loc,#item,#item+quantity,checked\nMother & Child,x,5,checked\n":    "Mother & Child,x,5,\n",
 		"district," + inputHeader + "B\u00fazi,A,x,5\nBu\u0301zi,A,y,7\n":                           "A,x,5,\nA,y,7,\n",
+		"date,site,item,stock\n2027-01-08,A,x,5\n":                                                  "A,x,5,\n",
+		"date received,site,item,stock\n2026-03-01,A,x,5\n":                                         "A,x,5,\n",
 		"waybill," + deliveryHeader + "W1,A,x,5\nW2,A,x,5\n":                                        "A,x,10,\n",
 		logHeader + "09/01/2027,A,x,5\n":                                                            "A,x,5,\n",
 		"Remugu report\n# Exported: 2016-07-13\n" + inputHeader + "A,x,5\n":                         "A,x,5,\n",
@@ -113,11 +119,15 @@ func TestMisplacedWordsAreAskedAbout(t *testing.T) {
 		"name:district":      inputHeader + "North,x,5\nNorth,y,7\nDistrict,x,5\nDistrict,y,7\n",
 		"name:wet":           inputHeader + "A,x,5\nA,- wet,1\n",
 		"name:beansreserved": inputHeader + "A,Beans - reserved,1\n",
+		"column:other":       "site,item,qty,Other\nA,x,100,mbovu\n",
+		"file:repeats":       "waybill," + deliveryHeader + "WB-123,A,x,5\n123.0,A,x,5\n",
 		"column:batch":       "site,item,qty,Batch\nA,x,5,B1\nA,y,7,molhado\n",
 		"column:supplier":    "site,item,qty,Supplier\nA,x,5,good\nA,y,7,molhado\n",
 	} {
 		expectQuestion(t, input, key)
 	}
+	expectRefusal(t, []byte("site,item,qty,Status\nA,x,5,ok?\n"), `says "ok?"`, "--answers=status:status:ok=count")
+	expectRefusal(t, []byte(inputHeader+"A,tablets,1.5M\n"), "may be millions")
 }
 
 func TestAnswerCanRefuseASheet(t *testing.T) {

@@ -2,6 +2,7 @@ package supply
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -12,6 +13,8 @@ const (
 	datesSeparator   = " to "
 	expiryPrefix     = "tally: the earliest expiry is "
 	referencesPrefix = "tally: the references are "
+	earlierPrefix    = "tally: the digest of the rows of earlier days is "
+	prefixesPrefix   = "tally: the digests of the first rows are "
 	omissionPrefix   = "tally: note: "
 )
 
@@ -20,6 +23,7 @@ const (
 	MaxStderrSize = 4 << 10
 	// MaxReferencesSize bounds the references of a Report, each with a separator.
 	MaxReferencesSize = 1 << 10
+	digestBase        = 36
 )
 
 // Kind is what the title of a sheet's quantities says that they are. It is the first line of stderr, and empty for a neutral title.
@@ -44,7 +48,12 @@ type Report struct {
 	FirstDate, LastDate, EarliestExpiry string
 	// References are the folded waybill numbers, sorted. They are empty unless each counted row has one and all fit stderr.
 	References []string
-	Omissions  []Omission
+	// EarlierDigest covers the deliveries that a running log has left out because they precede Day.
+	EarlierDigest Digest
+	// PrefixDigests are the shortened digests of the first rows, for the last few numbers of rows,
+	// if they are deliveries without dates or References.
+	PrefixDigests []uint32
+	Omissions     []Omission
 }
 
 // FormatStderr returns at most MaxStderrSize bytes. It replaces the omissions that do not fit with their number.
@@ -61,6 +70,14 @@ func (r Report) FormatStderr() string {
 	}
 	addLine(expiryPrefix, r.EarliestExpiry)
 	addLine(referencesPrefix, strings.Join(r.References, " "))
+	if r.EarlierDigest != 0 {
+		addLine(earlierPrefix, strconv.FormatUint(uint64(r.EarlierDigest), digestBase))
+	}
+	var prefixes []string
+	for _, digest := range r.PrefixDigests {
+		prefixes = append(prefixes, strconv.FormatUint(uint64(digest), digestBase))
+	}
+	addLine(prefixesPrefix, strings.Join(prefixes, " "))
 	const lastLineSize = 100
 	for index, omission := range r.Omissions {
 		if len(stderr)+len(omission) > MaxStderrSize-lastLineSize {
@@ -84,6 +101,14 @@ func ParseReport(stderr string) Report {
 			report.EarliestExpiry = text
 		} else if text, isFound := strings.CutPrefix(line, referencesPrefix); isFound {
 			report.References = strings.Fields(text)
+		} else if text, isFound := strings.CutPrefix(line, earlierPrefix); isFound {
+			digest, _ := strconv.ParseUint(text, digestBase, 64)
+			report.EarlierDigest = Digest(digest)
+		} else if text, isFound := strings.CutPrefix(line, prefixesPrefix); isFound {
+			for field := range strings.FieldsSeq(text) {
+				digest, _ := strconv.ParseUint(field, digestBase, 32)
+				report.PrefixDigests = append(report.PrefixDigests, uint32(digest))
+			}
 		}
 	}
 	return report
@@ -96,7 +121,8 @@ func (r Report) CheckDay(day string, isDelivery bool) string {
 	case day == "" || day == r.Day:
 		return ""
 	case isDelivery && r.FirstDate != "" && (r.FirstDate != day || r.LastDate != day):
-		return fmt.Sprintf("its deliveries are dated %s to %s, so another day than %s may have counted them", r.FirstDate, r.LastDate, day)
+		return fmt.Sprintf("its deliveries are dated %s to %s, so another day than %s may have counted them", r.FirstDate,
+			r.LastDate, day)
 	case r.EarliestExpiry != "" && r.EarliestExpiry < day:
 		return fmt.Sprintf("it counts goods that expired on %s, before %s", r.EarliestExpiry, day)
 	}

@@ -27,3 +27,14 @@ func TestCheckDay(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOtherNumbersTellDeliveriesApart(t *testing.T) {
+	for reference, isOther := range map[string]bool{
+		"wb124": true, "wb1234": true, "23": true, "wb123": false, "123": false, "123corrected": false, "wb2027-123": false, ReceiptPrefix + "12": false,
+	} {
+		left, right := Report{References: []string{"wb7", "wb123"}}, Report{References: []string{reference}}
+		if left.HasOtherReferences(right) != isOther || right.HasOtherReferences(left) != isOther || right.HasOtherReferences(Report{}) {
+			t.Errorf("%q is not told from %q as expected, which is %v", reference, left.References, isOther)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (t *table) readCell(h *header, row *sheet.Row, index int, text string, r *r
 		r.lotHash += hashIdentifier(extendHash(0, c.keyPart), text)
 	case referenceRole:
 		if strings.ContainsFunc(text, unicode.IsDigit) { // "unknown" identifies no delivery
-			r.reference = text
+			r.reference, r.isReceipt = text, c.kind == receivedKind
 		}
 	case submissionRole:
 		r.submissionHash = extendHash(r.submissionHash, text)

@@ -74,7 +74,8 @@ const (
 )
 
 type meaning struct {
-	role  role
+	role role
+	// kind is receivedKind also for the date or the number of a receipt.
 	kind  quantityKind
 	check cellCheck
 }
@@ -207,7 +208,8 @@ func (c *column) addHashtag(hashtag string) {
 	case titled.role == quantityRole && tagged.role == quantityRole && (titled.kind == plainKind || tagged.kind == plainKind):
 		c.listed.kind = max(titled.kind, tagged.kind)
 	case titled.role == unknownRole && tagged.role <= unitRole && warningWords.hasWordOf(c.title):
-	case titled.role == unknownRole, titled.role == tagged.role && titled.kind == tagged.kind, titled.role == ignoredRole &&
+	case titled.role == unknownRole, titled.role == tagged.role && titled.role != quantityRole ||
+		titled == tagged, titled.role == ignoredRole &&
 		tagged.role > unitRole:
 		c.listed = tagged
 	case tagged.role != unknownRole || titled.role <= unitRole:

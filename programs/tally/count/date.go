@@ -142,6 +142,11 @@ func countDays(year, month int) int {
 	return time.Date(year, time.Month(month+1), 0, 0, 0, 0, 0, time.UTC).Day()
 }
 
+func getPreviousDay(date int32) int32 {
+	year, month, day := time.Date(int(date/10000), time.Month(date/100%100), int(date%100)-1, 0, 0, 0, 0, time.UTC).Date()
+	return encodeDate(year, int(month), day)
+}
+
 // formatDate returns YYYY-MM-DD, or "" for 0.
 //
 //go:noinline

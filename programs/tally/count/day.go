@@ -28,6 +28,8 @@ type dateChecker struct {
 	day int32
 	// latest is the latest date of a title, a row or a form's submission.
 	latest writtenDate
+	// title is the latest date of a title, apart from that of an export.
+	title writtenDate
 	// first, last and earliestExpiry cover the counted rows.
 	first, last, earliestExpiry writtenDate
 	// otherDayRowNumbers has the first delivery that is not of day, and expiryRowNumbers the row of earliestExpiry.
@@ -40,7 +42,7 @@ type dateChecker struct {
 	isLog, dropsExpired bool
 }
 
-// addTitle takes the date of a title such as "Stock count 9 January 2027". It can only raise the question about expired rows.
+// addTitle takes the date of a title such as "Stock count 9 January 2027". It can only raise a question.
 //
 //go:noinline
 func (d *dateChecker) addTitle(text string) {
@@ -51,7 +53,11 @@ func (d *dateChecker) addTitle(text string) {
 		}
 	}
 	if date, form := parseDate(strings.Join(words[:min(len(words), 3)], " "), false); form == fullDate {
-		d.addLatest(writtenDate{cmp.Or(date[dayFirst], date[monthFirst]), cmp.Or(date[monthFirst], date[dayFirst])})
+		date = writtenDate{cmp.Or(date[dayFirst], date[monthFirst]), cmp.Or(date[monthFirst], date[dayFirst])}
+		d.addLatest(date)
+		if label, _ := cutWord(text); !strings.EqualFold(label, "exported") {
+			d.title = writtenDate{max(d.title[dayFirst], date[dayFirst]), max(d.title[monthFirst], date[monthFirst])}
+		}
 	}
 }
 
@@ -152,7 +158,7 @@ func (t *table) hasTemplateAnswer(key, value string) bool {
 func (t *table) checkRowDates(r *record) (skipReason, error) {
 	d, kind := &t.dates, t.header.getKind()
 	hasDates := r.date[dayFirst] != 0 || t.header.indexes[dateRole] >= 0
-	isDelivery := kind == receivedKind || kind == plainKind && t.options.IsDelivery
+	isDelivery := t.hasDeliveryRows()
 	// Stock that was counted on an earlier day is still stock, unless the sheet is a log of daily counts.
 	if hasDates && kind.isStock() && d.day != 0 && (r.date[dayFirst] != d.day || r.date[monthFirst] != d.day) {
 		t.mayUseAnswers = true
@@ -163,6 +169,9 @@ func (t *table) checkRowDates(r *record) (skipReason, error) {
 		if d.isLog && r.date[dayFirst] == 0 {
 			return noReason, errors.New("it has no date, which each row of a running log needs")
 		} else if d.isLog && r.date[dayFirst] != d.day && r.date[monthFirst] != d.day {
+			if isDelivery && r.date[dayFirst] < d.day {
+				t.log.earlier = addDigests(t.log.earlier, r)
+			}
 			return otherDayReason, nil
 		}
 		for order, date := range r.date {
@@ -257,6 +266,28 @@ func (t *table) checkDates() error {
 		}
 	}
 	return nil
+}
+
+// checkSheetDate asks about undated deliveries under a title of another day, and about stock that was counted before
+// the previous day. Either may be the wrong file. The balance of a ledger holds on any later day.
+func (t *table) checkSheetDate() error {
+	d, h := &t.dates, t.header
+	date, isDelivery := d.title, t.hasDeliveryRows()
+	isOtherDay := func(date int32) bool { return date != d.day && (isDelivery || date < getPreviousDay(d.day)) }
+	if index := h.indexes[dateRole]; d.last[dayFirst] != 0 && isDelivery || t.repeats.hasNegativeRow && !isDelivery {
+		return nil
+	} else if index >= 0 && h.columns[index].kind != receivedKind {
+		date = writtenDate{max(date[dayFirst], d.last[dayFirst]), max(date[monthFirst], d.last[monthFirst])}
+	}
+	if d.day == 0 || date[dayFirst] == 0 || !isOtherDay(date[dayFirst]) || !isOtherDay(date[monthFirst]) {
+		return nil
+	}
+	t.usedOptions.Day, t.usedOptions.IsDelivery = t.options.Day, t.options.IsDelivery && h.getKind() == plainKind
+	_, err := t.askOrRefuse(
+		fmt.Sprintf("The sheet is for %s, but it is dated %s. Is it the right file?", t.options.Day, formatDate(date[dayFirst])),
+		"No, it belongs to another day or has the wrong date",
+		makeChoices(supply.FileKeyPrefix+"date", countValue, "Yes, count it for the sheet's day")...)
+	return err
 }
 
 // formatRange covers both orders if the sheet allows both.

@@ -37,9 +37,10 @@ var titleLists = [...]struct {
 	{meaning{role: areaRole, check: nameCheck}, areaTitleList + " admin1 admin2 admin3 sitecode pcode"},
 	{meaning{role: lotRole, check: codeCheck}, "batch batchno batchnumber lot lotno lotnumber lote itemcode productcode sku"},
 	{meaning{role: lotRole, check: nameCheck}, "shelf bin binlocation supplier donor jobid fournisseur proveedor"},
-	{meaning{role: referenceRole, check: codeCheck}, "waybill waybillno waybillnumber wbno deliverynote deliverynoteno grn grnno " +
-		"receiptno bondelivraison"},
-	{meaning{role: dateRole}, "date countdate datecounted datereceived deliverydate datedelivered fecha data التاريخ дата"},
+	{meaning{role: referenceRole, check: codeCheck}, "waybill waybillno waybillnumber wbno deliverynote deliverynoteno bondelivraison"},
+	{meaning{role: referenceRole, kind: receivedKind, check: codeCheck}, "grn grnno receiptno"},
+	{meaning{role: dateRole}, "date countdate datecounted fecha data التاريخ дата"},
+	{meaning{role: dateRole, kind: receivedKind}, "datereceived deliverydate datedelivered"},
 	{meaning{role: timeRole}, "start end today timestamp submissiontime submissiondate"},
 	{meaning{role: expiryRole}, "expiry expirydate expirationdate expdate bestbefore useby datedeperemption " +
 		"fechadevencimiento validade"},
@@ -47,9 +48,8 @@ var titleLists = [...]struct {
 	{meaning{role: noteRole}, "note notes remark remarks comment comments observations remarques commentaires notas " +
 		"observaciones observacoes ملاحظات примечание примітка"},
 	{meaning{role: submissionRole}, "uuid instanceid metainstanceid"},
-	{meaning{role: ignoredRole}, "other other2 other3 other4 other5"},
-	{meaning{role: ignoredRole, check: nameCheck}, "username deviceid"},
-	{meaning{role: ignoredRole, check: numberCheck}, "no sn slno srno line price unitprice unitcost latitude longitude"},
+	{meaning{role: ignoredRole, check: nameCheck}, "username deviceid other2 other3 other4 other5"},
+	{meaning{role: ignoredRole, check: numberCheck}, "other no sn slno srno line price unitprice unitcost latitude longitude"},
 	{meaning{role: ignoredRole, check: categoryCheck}, "category type sector cluster"},
 }
 
@@ -115,7 +115,7 @@ var (
 	sumWords = newWordSet("all both whole entire overall average aggregate combined consolidated soma suma somme jumla")
 	// warningWords raise a question where any other word passes as a name: of a site, an area or a lot.
 	warningWords = newWordSet("expired damage damaged spoiled spoilt rotten wet broken destroyed lost loss losses missing stolen " +
-		"unusable flooded mouldy moldy infested contaminated quarantine discarded reserved allocated promised awaiting route " +
+		"unusable flooded mouldy moldy infested contaminated quarantine discarded reserved allocated promised pledged awaiting route not write " +
 		"cancelled canceled rejected duplicate transit pipeline incoming expected pending planned ordered order orders " +
 		"need needs needed required request requests requested gap gaps shortage distributed distribution issued dispatched " +
 		"dispatch sent thousands millions perime perimes besoin besoins vencido vencidos danado solicitado")
@@ -141,6 +141,9 @@ func newWordSet(list string) wordSet {
 //go:noinline
 func (s wordSet) hasCell(text string) bool {
 	const maxASCIISize = 40
+	if strings.HasSuffix(text, "?") {
+		return false
+	}
 	if !supply.IsASCII(text) {
 		return len(text) <= maxCellSize && s()[foldWord(text)]
 	}

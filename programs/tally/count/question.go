@@ -119,6 +119,8 @@ func makeKeyPart(text string) string {
 	folded := supply.FoldName(text)
 	if folded == "" {
 		folded = text // "?" differs from "!"
+	} else if strings.HasSuffix(text, "?") {
+		folded += "?"
 	}
 	var part []byte
 	for _, character := range folded {

@@ -36,6 +36,7 @@ type record struct {
 // rowDetails is what a row of a KoboToolbox repeat group inherits from its submission.
 type rowDetails struct {
 	reference string
+	isReceipt bool
 	// lotHash covers the batch, shelf and expiry, and is 0 without any.
 	lotHash      uint64
 	date, expiry writtenDate
@@ -189,6 +190,9 @@ func (r *record) checkQuantity(h *header, row *sheet.Row) error {
 	case !r.quantity.isNumber():
 		return fmt.Errorf("the quantity %.60q is not an exact number of at most %d digits; a unit goes in the column \"unit\"",
 			r.quantityText, supply.IntegerDigits)
+	case strings.EqualFold(r.quantity.unit, "m") && r.name.Unit == "" && !properties.IsNumber:
+		return fmt.Errorf("the quantity %q may be millions or metres; write it in full, and put units in a column \"unit\"",
+			r.quantityText)
 	case r.quantity.isNegative() && h.getKind().isStock():
 		return fmt.Errorf("the stock %q is negative; write the amount that is on hand", r.quantityText)
 	}

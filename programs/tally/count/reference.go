@@ -16,11 +16,15 @@ type referenceSet struct {
 	isIncomplete bool
 }
 
-func (s *referenceSet) addReference(text string) {
+func (s *referenceSet) addReference(text string, isReceipt bool) {
 	if s.isIncomplete || text == s.lastText && text != "" {
 		return
 	}
-	if folded := foldReference(text); !slices.Contains(s.references, folded) {
+	folded := foldReference(text)
+	if isReceipt {
+		folded = supply.ReceiptPrefix + folded
+	}
+	if !slices.Contains(s.references, folded) {
 		s.references, s.size = append(s.references, folded), s.size+len(folded)+1
 	}
 	s.lastText, s.isIncomplete = strings.Clone(text), text == "" || s.size > supply.MaxReferencesSize
@@ -34,9 +38,19 @@ func (s *referenceSet) listReferences() []string {
 	return s.references
 }
 
+// hashReference covers only the numbers, because "WB-17" may be "17". A collision only causes a question.
+func hashReference(text string) (hash uint64) {
+	for word, remainingText := cutWord(strings.TrimSuffix(text, ".0")); word != ""; word, remainingText = cutWord(remainingText) {
+		if startsWithNumber(word) {
+			hash = extendHash(hash, strings.TrimLeft(word, "0"))
+		}
+	}
+	return hash
+}
+
 // foldReference makes "WB-17" equal to "wb 017", and keeps "1-12" apart from "11-2".
 func foldReference(text string) string {
-	words := splitWords(strings.Map(convertDigit, supply.FoldText(text)))
+	words := splitWords(strings.Map(convertDigit, supply.FoldText(strings.TrimSuffix(text, ".0"))))
 	for index, word := range words {
 		if supply.AreDigits(word) {
 			words[index] = strings.TrimLeft(word[:len(word)-1], "0") + word[len(word)-1:]

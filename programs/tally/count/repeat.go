@@ -25,14 +25,15 @@ type rowHistory struct {
 	// recountRowNumber is the first row that may count the same goods again. sumRowNumber
 	// is the last row, if it equals those before it.
 	recountRowNumber, sumRowNumber int32
-	// isLedger means that a row is negative. No count is, so the rows are movements.
-	isLedger, hasSecondRow bool
+	// isLedger means that a row is negative, so that the rows may be movements.
+	isLedger, hasSecondRow, hasPositiveRow bool
 }
 
 // repeatChecker finds the rows that were entered twice.
 type repeatChecker struct {
 	rows            rowSet
 	identifierCount int
+	hasNegativeRow  bool
 	// count counts the repeated rows, and examples describes the first ones.
 	count    int
 	examples string
@@ -64,7 +65,7 @@ func (t *table) checkRepeat(r *record, target *group) (isSkipped bool, err error
 	dateHash := uint64(r.date[dayFirst])<<32 | uint64(r.date[monthFirst])
 	hash, lotHash := combineHashes(dateHash, r.lotHash), r.lotHash
 	if r.reference != "" {
-		hash = hashIdentifier(1, r.reference)
+		hash = hashReference(r.reference)
 		if kind == plainKind {
 			lotHash += hash
 		}
@@ -76,7 +77,8 @@ func (t *table) checkRepeat(r *record, target *group) (isSkipped bool, err error
 	if r.submissionHash != 0 {
 		submittedRowNumber, err = t.repeats.addIdentifier(combineHashes(r.submissionHash), r.rowNumber)
 	}
-	isFirst := history.firstRowNumber == 0
+	isFirst, isNegative := history.firstRowNumber == 0, r.quantity.isNegative()
+	t.repeats.hasNegativeRow = t.repeats.hasNegativeRow || isNegative
 	if !isFirst && (!r.quantity.isZero() || r.submissionHash != 0) {
 		if earlierRowNumber = history.firstRowNumber; hash != history.firstHash {
 			earlierRowNumber = t.repeats.rows.addRow(hash, r.rowNumber)
@@ -92,17 +94,19 @@ func (t *table) checkRepeat(r *record, target *group) (isSkipped bool, err error
 			submittedRowNumber)
 	case isFirst:
 		*history = rowHistory{
-			firstHash: hash, firstLotHash: lotHash, occasionHash: occasionHash, firstRowNumber: int32(r.rowNumber), isLedger: r.quantity.isNegative(),
+			firstHash: hash, firstLotHash: lotHash, occasionHash: occasionHash, firstRowNumber: int32(r.rowNumber), isLedger: isNegative, hasPositiveRow: !isNegative,
 		}
 		return false, nil
 	}
-	history.isLedger, history.sumRowNumber = history.isLedger || r.quantity.isNegative(), 0
+	history.isLedger, history.sumRowNumber = history.isLedger || isNegative, 0
 	if history.hasSecondRow && !r.quantity.isZero() && r.quantity.equals(target.totals) && dateHash|r.lotHash == 0 &&
 		r.reference == "" {
 		history.sumRowNumber = int32(r.rowNumber)
 	}
-	history.hasSecondRow = true
-	if history.recountRowNumber != 0 || r.quantity.isZero() && target.totals == (quantities{}) {
+	// A negative row is no count, and the first positive one has no earlier count.
+	mayRecount := !isNegative && history.hasPositiveRow
+	history.hasSecondRow, history.hasPositiveRow = true, history.hasPositiveRow || !isNegative
+	if !mayRecount || history.recountRowNumber != 0 || r.quantity.isZero() && target.totals == (quantities{}) {
 		return false, nil
 	}
 	// Stock adds up only over the lots of one count. A delivery without its own site may be another site's.
@@ -133,13 +137,10 @@ func (t *table) checkRepeats() error {
 		}
 	}
 	const maxExampleCount = 4
-	count, examples := 0, ""
+	count, examples, areLedgers := 0, "", true
 	for index, target := range t.sums.groups {
 		history := &target.history
-		rowNumber, firstRowNumber := history.sumRowNumber, history.firstRowNumber
-		if !history.isLedger {
-			rowNumber = cmp.Or(history.recountRowNumber, rowNumber)
-		}
+		rowNumber, firstRowNumber := cmp.Or(history.recountRowNumber, history.sumRowNumber), history.firstRowNumber
 		// A recount can be in another unit.
 		if previous := t.sums.groups[max(0, index-1)]; rowNumber == 0 && t.hasStock && previous.site == target.site &&
 			previous.item == target.item &&
@@ -149,7 +150,7 @@ func (t *table) checkRepeats() error {
 		if rowNumber == 0 {
 			continue
 		}
-		count++
+		count, areLedgers = count+1, areLedgers && history.isLedger
 		if count <= maxExampleCount {
 			examples += fmt.Sprintf(", %.40q at %.40q in rows %d and %d", target.item.spelling, target.site.spelling,
 				firstRowNumber, rowNumber)
@@ -159,6 +160,10 @@ func (t *table) checkRepeats() error {
 		return nil
 	}
 	choices := makeChoices(supply.FileKeyPrefix+"rows", addValue, "Yes, they are separate goods")
+	if areLedgers {
+		choices = append(choices, makeChoices("ledger", addValue,
+			"Yes, always if one of them is negative: the rows are movements")...)
+	}
 	if t.kind == supply.KindStock && t.dates.first != t.dates.last && t.dates.day != 0 && t.options.Answers[logKey] == "" {
 		choices = append(choices, makeChoices(logKey, dayValue,
 			"No, it is a running log: only the rows of the sheet's day count")...)

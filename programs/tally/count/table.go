@@ -44,6 +44,7 @@ type table struct {
 	repeats    repeatChecker
 	areas      map[string][]areaReference // by the column's keyPart and the site's index
 	references referenceSet
+	log        logDigests
 	gaps       rowGaps
 	omissions  omissionList
 }
@@ -89,7 +90,10 @@ func (t *table) checkSheet() (err error) {
 	if t.mark, err = t.marks.getDecimalMark(); err != nil {
 		return err
 	}
-	if err := cmp.Or(t.checkTitles(), t.checkDates()); err != nil {
+	if t.log.rowCount > 1 && t.header.getKind() == plainKind {
+		t.usedOptions.IsDelivery = true
+	}
+	if err := cmp.Or(t.checkTitles(), t.checkDates(), t.checkSheetDate()); err != nil {
 		return err
 	}
 	if len(t.sums.groups) == 0 && t.omissions.rowCounts[totalReason] > 0 {
@@ -331,7 +335,10 @@ func (t *table) countRecord(row *sheet.Row, r *record) error {
 		t.gaps.addRow(int32(row.Number))
 		t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
 		t.dates.addCountedRow(r)
-		t.references.addReference(r.reference)
+		t.references.addReference(r.reference, r.isReceipt)
+		if r.date[dayFirst] == 0 && t.hasDeliveryRows() {
+			t.log.addUndatedRow(r)
+		}
 		err = t.sums.addQuantity(target, &r.quantity)
 	}
 	return cmp.Or(err, t.sums.checkLimits())
@@ -360,9 +367,19 @@ func (t *table) addFormulas(row *sheet.Row) {
 	}
 }
 
+// hasDeliveryRows reports whether the title of the quantities, or else the sender, says that they are deliveries.
+func (t *table) hasDeliveryRows() bool {
+	kind := t.header.getKind()
+	return kind == receivedKind || kind == plainKind && t.options.IsDelivery
+}
+
 func (t *table) makeReport() supply.Report {
 	report := supply.Report{Kind: t.kind, Day: t.usedOptions.Day, References: t.references.listReferences(),
 		Omissions: t.omissions.listOmissions()}
+	report.EarlierDigest = t.log.earlier[t.mark]
+	if report.References == nil {
+		report.PrefixDigests = t.log.listPrefixes(t.mark)
+	}
 	report.FirstDate, report.LastDate, report.EarliestExpiry = t.dates.formatRange()
 	if arguments := (supply.Options{Answers: t.usedOptions.Answers}).FormatArguments(); len(arguments) > 0 {
 		_, answers, _ := strings.Cut(arguments[0], "=")

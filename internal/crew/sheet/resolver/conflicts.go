@@ -56,11 +56,7 @@ func (r *Resolution) addDaySite(day string, added SiteSummary) {
 
 // haveDifferentReferences reports whether two sheets are deliveries that their waybills tell apart.
 func haveDifferentReferences(left, right *sheet) bool {
-	return left.isDelivery && right.isDelivery && len(left.Report.References) > 0 && len(right.Report.References) > 0 &&
-		!slices.ContainsFunc(left.Report.References, func(reference string) bool {
-			_, isFound := slices.BinarySearch(right.Report.References, reference)
-			return isFound
-		})
+	return left.isDelivery && right.isDelivery && left.Report.HasOtherReferences(right.Report)
 }
 
 // areAdded reports whether a person has said that versions of the two sheets add, which both had site. An empty site stands for any.

@@ -203,6 +203,7 @@ func (r *Resolution) findReportQuestion(s *sheet) *question {
 	var questions []*question
 	if IsDay(s.day) {
 		questions = append(questions, makeQuestion(client.QuestionRowDates, s.Report.CheckDay(s.day, s.isDelivery)))
+		questions = append(questions, makeQuestion(client.QuestionRowDates, r.checkLog(s)))
 	}
 	if r.records.CheckArguments != nil {
 		questions = append(questions, makeQuestion(client.QuestionChangedAnswer, r.records.CheckArguments(s.Arguments)))

@@ -30,6 +30,8 @@ type Evidence struct {
 	Keys       []string `json:"keys"`
 	TotalsKey  string   `json:"totals,omitempty"`
 	IsReceived bool     `json:"received,omitempty"`
+	// LogDigest lets the next sheet of a running log find this one.
+	LogDigest uint32 `json:"log,omitempty"`
 	// LeftDays holds the days in which an assigned sheet has been, and no longer counts.
 	LeftDays []string `json:"left_days,omitempty"`
 	// LacksFingerprint means that only equal totals can show that a sent file repeats it.
@@ -59,7 +61,7 @@ func (s *sheet) makeEvidence() Evidence {
 		}
 	}
 	if len(s.rows) > 0 {
-		evidence.TotalsKey = shortenKey(s.OutputDigest + "/totals")
+		evidence.TotalsKey, evidence.LogDigest = shortenKey(s.OutputDigest+"/totals"), s.computeLogDigest()
 	}
 	if evidence.IsReceived && len(s.Sites) > 0 {
 		for _, reference := range s.Report.References { // a waybill's number is unique only for its site
@@ -74,6 +76,9 @@ func (s *sheet) makeEvidence() Evidence {
 func (r *Resolution) addEvidence() {
 	r.evidence = map[string][]Evidence{}
 	add := func(evidence Evidence) {
+		if key := formatLogKey(evidence.LogDigest); evidence.LogDigest != 0 {
+			r.evidence[key] = append(r.evidence[key], evidence)
+		}
 		for _, key := range append(slices.Clip(evidence.Keys), evidence.TotalsKey) {
 			if key != "" {
 				r.evidence[key] = append(r.evidence[key], evidence)
