@@ -14,7 +14,7 @@ A sheet is one `tally` job, whose ID ends in a token that the client draws befor
 | Where a small event is kept | In the job's argument, so it is in effect once saved, and needs no worker. | In its output, which a paused mesh does not produce. |
 | What the sender is told | It claims write-once hints for its content and sites, and lists the day only if it loses one. Otherwise its state is provisional. | A listing for each sheet, which asks every device. Saying only "saved", after which most questions reach nobody who can answer them. |
 | A site's second delivery | Asked about unless waybill numbers differ. | The earlier test of similar names and totals, which counted a renamed and edited delivery twice. |
-| Equal deliveries under one file name | One delivery. | A question, which would follow every repeated command. |
+| Equal deliveries without numbers | One delivery only with the same device and file name, which the sum notes. | A question for all, which would follow every repeated command. The name alone, which was built first: crews send a form under its own name from many devices. |
 | History | A past day of 50 sheets or more gets a stored summary, whose version is a hash of the events that name it. | Listing all days, which grows without bound. |
 
 A summary must not hide a late sheet. Its writer first stores a hint and then lists the day. The sender of a late sheet first saves it and then reads that hint, and ends the summary's version if it exists. One of the two sees the other.
@@ -25,7 +25,7 @@ A summary must not hide a late sheet. Its writer first stores a hint and then li
 
 It found that a copy which was queued before an assignment counted in the day that the sheet had left. The first fix remembered only the day for which the sheet was sent; three seeds of 1,500 then showed the same after a second assignment, so the evidence now lists every day in which it has been. The model leaves out what no rule could get right: an edit that is sent as a new sheet while its original is assigned or withdrawn elsewhere, and the correction of a rejected file's copy in a day that its sheet has left.
 
-It missed one error, because its crews never rename a file: a withdrawn delivery that was sent again under another name counted unasked. A fault fuzzer on real nodes found that, and the sum now asks. An end-to-end test found another, which gave no wrong total: a late correction of a replaced sheet put the current one in question too.
+It missed one error, because its crews never rename a file: a withdrawn delivery that was sent again under another name counted unasked. A fault fuzzer on real nodes found that, and the sum now asks. Tests by other models found that `WB-123` and `123` passed for two waybills, and that a log without dates counted its old rows again. Hashes of a file's first lines were built for that, and dropped for `tally`'s digests of rows, which also cover workbooks. An end-to-end test found another error, which gave no wrong total: a late correction of a replaced sheet put the current one in question too.
 
 ## Conversion
 

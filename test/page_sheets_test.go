@@ -163,3 +163,21 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	}
 	page.waitForText("#sum-state", "is complete")
 }
+
+func TestWebPageCountsASecondEqualDelivery(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	page.submitFile("delivery.csv", "", formatSheet("Clinic", 500)) // the tick is forgotten
+	page.waitForState("Counted for")
+	for _, button := range []string{"Make it a delivery", "It is another delivery"} {
+		page.runScript(`document.querySelector("#delivery").checked = true`)
+		page.submitFile("delivery.csv", "", formatSheet("Clinic", 500))
+		page.waitForState("Already counted for")
+		page.pressButton(button)
+		page.waitForText(newestCard+" .origin", "Clinic · delivery")
+	}
+	page.pressButton("It adds to that one")
+	page.waitForState("Counted for")
+	u.requireSum(0, "1000")
+}

@@ -97,7 +97,7 @@ func TestRespeltSheetsAreAskedAbout(t *testing.T) {
 	u.sendFile(0, "w1.csv", waybill, "run", "tally", "--add")
 	u.sendFile(0, "w2.csv", strings.Replace(waybill, "W1", "W2", 1), "run", "tally", "--add", "--separate")
 	_, copied := u.sendFile(7, "w1.csv", strings.ReplaceAll(waybill, ",", ";")+";;;\n", "submit", "tally", "--add")
-	requireContains(t, copied.stdout, "a delivery with the same waybill number")
+	requireContains(t, copied.stdout, "a delivery with the same or a similar waybill number")
 	u.requireSum(7, "100")
 	u.runRemedy(copied.stderr, "If it adds to it")
 	secondCopyID, _ := u.sendFile(7, "w2.csv", strings.Replace(waybill, "W1", "W2", 1)+",,,\n", "submit", "tally", "--add")

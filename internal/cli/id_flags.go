@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"path/filepath"
+
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/template"
@@ -41,7 +43,11 @@ func warnOutsideDay(console *Console, builtinName, id string) {
 }
 
 func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
-	return client.SheetOptions{Name: getFileName(path), Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
+	name := getFileName(path)
+	if f.Add && name != "" && filepath.IsLocal(path) { // equal deliveries may differ only in their directories
+		name = filepath.ToSlash(filepath.Clean(path))
+	}
+	return client.SheetOptions{Name: name, Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
 }
 
 func (f *idFlags) makeJobID(session *session, program client.Program, input []byte, parameters *client.Parameters) string {

@@ -46,8 +46,10 @@ func (o *Outbox) AddSheet(submission client.SheetSubmission) (client.Sheet, erro
 	}
 	queued := client.Sheet{ID: draft.ID, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"}
 	existing := cmp.Or(o.entries[draft.ID], o.findEqualEntry(entry))
-	// The mesh may have an entry from before the start, and an equal delivery is another one if that was assigned since.
-	mayBeOther := existing != nil && existing.ID != draft.ID && draft.Event.IsDelivery && existing.sequence <= o.initialSequence
+	// An equal delivery may be another one if it is separate or has no name, or if the mesh
+	// has an entry from before the start, and that was assigned to another day since.
+	mayBeOther := existing != nil && existing.ID != draft.ID && draft.Event.IsDelivery &&
+		(existing.sequence <= o.initialSequence || draft.Event.IsSeparate || draft.Event.Name == "")
 	if existing == nil || mayBeOther {
 		if err = o.checkRemoval(draft.ID, submission.IsDelayed); err == nil {
 			o.lastSequence++

@@ -13,6 +13,16 @@ import { SHEET_PROGRAM } from "./transfer.js";
  * @property {(fields: Partial<Upload>) => void} addUpload
  * @property {(upload: Upload) => void} removeUpload */
 
+/** Offers what a person may mean by sending a known file as a delivery.
+ * @param {Upload} upload @param {Sheet} result @param {Actions} actions @returns {HTMLElement[]} */
+function createDeliveryButtons(upload, result, actions) {
+  const { name, content, answers } = upload;
+  if (!result.repeated || !content || answers.add !== "true" || answers.replaces) return [];
+  if (result.delivery) return [createButton("It is another delivery", () => actions.resend(upload, { separate: "true" }))];
+  const correction = { program: SHEET_PROGRAM, name, content, answers: { replaces: result.id, add: "true" } };
+  return [createButton("Make it a delivery", () => actions.addUpload(correction))];
+}
+
 /** @param {Upload} upload @param {Sheet} result @param {Actions} actions @returns {HTMLElement[]} */
 function createControls(upload, result, actions) {
   const hide = createButton(upload.photo ? "Remove from list and ranking" : "Hide", () => actions.removeUpload(upload));
@@ -32,6 +42,7 @@ function createControls(upload, result, actions) {
   const isCorrectable = ["counted", "rejected"].includes(result.state) || ["unknown_site", "row_dates", "changed_answer"].includes(result.question ?? "");
   return [
     ...(isCorrectable ? [createButton("Send a correction", () => file.click()), file] : []),
+    ...createDeliveryButtons(upload, result, actions),
     ...createDecisionButtons(result, (request) => actions.decide(upload, request)),
     ...(["pending", "queued", "undecided", "rejected"].includes(result.state) ? [] : [hide]),
   ];

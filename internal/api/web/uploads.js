@@ -76,7 +76,8 @@ export function renderUploads() {
 
 /** @param {Upload} upload @returns {Promise<void>} */
 async function saveUpload(upload) {
-  const isResendable = upload.result?.question === "unknown_day" || upload.result?.isResendable;
+  const isResendable = upload.result?.question === "unknown_day" || upload.result?.isResendable
+    || upload.result?.repeated && upload.answers.add === "true";
   const isDrawn = upload.program === ROUTE_PROGRAM && upload.result?.state !== "refused";
   if (hasResult(upload) && !isResendable && !isDrawn) upload.content = upload.module = undefined;
   try {
@@ -167,6 +168,7 @@ export async function refreshSheets(isUrgent = false) {
 
 /** @param {Upload} upload @param {Record<string, string>} answers @returns {Promise<void>} */
 async function resend(upload, answers) {
+  if (answers.separate) upload.token = generateId().slice(0, TOKEN_LENGTH); // it is another event
   Object.assign(upload, { result: undefined, problem: "", isDelayed: false, mayBeQueued: false, answers: { ...upload.answers, ...answers } });
   await saveUpload(upload);
   await driveUpload(upload);

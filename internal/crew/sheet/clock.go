@@ -44,6 +44,7 @@ func (s *Service) objectsTo(query string) bool {
 	}
 	dates, isAboutDate := strings.CutPrefix(query, dateQuery)
 	if !isAboutDate {
+		s.sender.wasQueried.Store(true) // Run reads it within idleInterval
 		return s.config.HasUnsentSheets()
 	}
 	first, last, _ := strings.Cut(dates, " ")

@@ -174,7 +174,10 @@ func (s *Service) fillAcceptance(ctx context.Context, stored *resolver.Event, de
 		stored.Absences = append(stored.Absences, sender.Absence)
 	}
 	stored.RecoveryEpoch, stored.HasRefusedFork = loaded.conditions.RecoveryEpoch, loaded.conditions.HasRefusedFork
-	return stored.ListAbsentDevices(), nil
+	return stored.ListAbsentDevices(), runConcurrently(stored.Absences, func(absence resolver.Absence) error {
+		_, err := s.events.Append(ctx, formatAcceptedID(absence.Device, absence.Number), nil)
+		return err
+	})
 }
 
 func (s *Service) retireSenders(ctx context.Context, decision client.SiteDecision) (retired []string, _ error) {

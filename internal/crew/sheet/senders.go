@@ -51,6 +51,8 @@ type senderState struct {
 
 	// isMeshInUse means that some device is known to send or sum sheets.
 	isMeshInUse atomic.Bool
+	// wasQueried means that a sum has asked since the registration was last read. A short absence may have gone unnoticed.
+	wasQueried atomic.Bool
 	// eventMutex serializes registering and retiring, and guards the fields below.
 	eventMutex sync.Mutex
 	// isChecked means that the registration has been read since the device was last cut off, and since the date changed.
@@ -116,12 +118,29 @@ func formatSenderID(device string, number int, action resolver.Action) string {
 	return fmt.Sprint(senderPrefix, device, "/", number, "/", action)
 }
 
+// formatAcceptedID names the hint that tells a returning device of an acceptance. Its next registration ends that.
+func formatAcceptedID(device string, number int) string {
+	return fmt.Sprint(hintPrefix, "accepted/", device, "/", number)
+}
+
+// isRegistrationEnded reports whether a person has retired the registration number of this device, or accepted its absence.
+func (s *Service) isRegistrationEnded(ctx context.Context, number int) (bool, error) {
+	device := s.getShortDeviceID()
+	var isEnded atomic.Bool
+	err := runConcurrently([]string{formatSenderID(device, number, resolver.ActionRetire), formatAcceptedID(device, number)}, func(id string) error {
+		saved, err := s.events.ReadJob(ctx, id, 0)
+		isEnded.CompareAndSwap(false, saved != nil)
+		return err
+	})
+	return isEnded.Load(), err
+}
+
 func (s *Service) retireSender(ctx context.Context, device string, number int) error {
 	_, err := s.events.Append(ctx, formatSenderID(device, number, resolver.ActionRetire), encodeJSON(resolver.Event{Action: resolver.ActionRetire, Device: device, Number: number}))
 	return err
 }
 
-// register writes the first registration that is not retired. It needs eventMutex.
+// register writes the first registration that has not ended. It needs eventMutex.
 func (s *Service) register(ctx context.Context) error {
 	status, state := s.device.GetStatus(), s.sender.get()
 	registration := resolver.Event{Action: resolver.ActionRegister, Device: FormatDevice(status.Device), DeviceName: status.DeviceName, Number: 1}
@@ -129,11 +148,11 @@ func (s *Service) register(ctx context.Context) error {
 		registration.Number = max(1, state.Number)
 	}
 	for ; ; registration.Number++ {
-		retirement, err := s.events.ReadJob(ctx, formatSenderID(registration.Device, registration.Number, resolver.ActionRetire), 0)
+		isEnded, err := s.isRegistrationEnded(ctx, registration.Number)
 		if err != nil {
 			return err
 		}
-		if retirement == nil {
+		if !isEnded {
 			break
 		}
 	}
@@ -230,6 +249,10 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 		if isAwaited, err := s.findWhetherAwaited(ctx); !isAwaited {
 			return err == nil
 		}
+	}
+	if sender.wasQueried.Swap(false) && sender.isChecked && s.isRegistered() {
+		isEnded, err := s.isRegistrationEnded(ctx, sender.get().Number)
+		sender.isChecked = !isEnded && err == nil
 	}
 	yesterday := resolver.AddDays(formatDate(s.getTime()), -1)
 	if sender.isChecked && s.isRegistered() && sender.get().FinishedDay >= yesterday {

@@ -85,17 +85,27 @@ func (s *sheet) addFiles(files ...*file) {
 }
 
 // isCopy reports whether f repeats s, which has the same content. Two trucks can bring the same goods, so
-// a delivery repeats another only by further evidence: its file name, its references, or the sheet that it corrects.
+// a delivery repeats another only by further evidence: its source, its references, or the sheet that it corrects.
 func (r *Resolution) isCopy(f *file, s *sheet) bool {
 	if f.sent.IsConverted && slices.ContainsFunc(s.files, func(other *file) bool { return other.sent.IsConverted }) {
 		return false
 	}
+	isMadeDelivery := slices.ContainsFunc(s.files, func(other *file) bool { return other.sent.Sheet != "" && other.isReceived() })
 	return slices.ContainsFunc(s.files, func(other *file) bool {
 		_, isNamed := r.findRoot(f, other)
-		return !r.mayBeDelivery(f) || !r.mayBeDelivery(other) || f.hasOwnID || other.hasOwnID || isNamed ||
-			CleanName(f.sent.Name) == CleanName(other.sent.Name) || other.sent.IsConverted && other.sent.Name == "" ||
+		return !r.mayBeDelivery(f) || !r.mayBeDelivery(other) && !isMadeDelivery || f.hasOwnID || other.hasOwnID || isNamed ||
+			repeatsSource(f.sent, other.sent) ||
 			len(f.Report.References) > 0 && slices.Equal(f.Report.References, other.Report.References)
 	})
+}
+
+// repeatsSource reports whether sent has the device and the file name of earlier, and does not claim to be separate.
+// Earlier releases counted equal content once from any source, so for their files the name suffices.
+func repeatsSource(sent, earlier *Event) bool {
+	if sent.IsConverted || earlier.IsConverted {
+		return !sent.IsSeparate && (earlier.Name == "" || CleanName(sent.Name) == CleanName(earlier.Name))
+	}
+	return !sent.IsSeparate && sent.Name != "" && sent.Name == earlier.Name && sent.Device == earlier.Device
 }
 
 // isAbandoned reports whether s was only ever rejected and is withdrawn, so that its repair f is another sheet.

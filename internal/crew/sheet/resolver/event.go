@@ -116,6 +116,8 @@ type Absence struct {
 	Device string `json:"device"`
 	// SinceEpoch is the first view in which the device was not present, or 0 if that is unknown.
 	SinceEpoch uint64 `json:"since,omitempty"`
+	// Number is that of its registration, which it replaces on its return. It is 0 in a converted acceptance.
+	Number int `json:"number,omitempty"`
 	// SheetsHash identifies its files of the day.
 	SheetsHash string `json:"sheets,omitempty"`
 }

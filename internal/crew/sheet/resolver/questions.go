@@ -189,7 +189,8 @@ func (r *Resolution) findRemovedEqual(s *sheet) *question {
 			if other.isWithdrawn {
 				isRemoved = !slices.ContainsFunc(other.withdrawals, func(withdrawal *Event) bool { return r.hasSeen(withdrawal, sent) })
 			}
-			if isRemoved && other.State == client.SheetCounted && !sent.IsConverted && !sent.IsSeparate && !origin.isWithdrawn &&
+			isSeparate := sent.IsSeparate && !origin.mayRepeat(other)
+			if isRemoved && other.State == client.SheetCounted && !sent.IsConverted && !isSeparate && !origin.isWithdrawn &&
 				!areAdded(origin, other, "") && !slices.Contains(origin.listVersions(), other) {
 				return makeQuestion(client.QuestionWithdrawnVersion, "it may be a copy of "+other.ID+", which has the same rows and no longer counts"), nil
 			}
@@ -222,7 +223,7 @@ func (s *sheet) explainConflict(other *sheet) *question {
 	sharedSites := JoinSites(slices.DeleteFunc(slices.Clone(other.SiteNames), func(name string) bool { return !s.HasSite(supply.FoldSite(name)) }))
 	switch isVersion, link := slices.Contains(s.listOtherVersions(), other), s.findLink(other); {
 	case !isVersion && s.isDelivery && other.isDelivery && len(s.Report.References) > 0 && len(other.Report.References) > 0:
-		return makeQuestion(client.QuestionSameSite, "there already is a delivery with the same waybill number for "+sharedSites)
+		return makeQuestion(client.QuestionSameSite, "there already is a delivery with the same or a similar waybill number for "+sharedSites)
 	case !isVersion && s.isDelivery && other.isDelivery:
 		return makeQuestion(client.QuestionSameSite, "there already is a delivery for "+sharedSites+", and no waybill numbers tell the two apart")
 	case !isVersion:

@@ -103,7 +103,9 @@ func (r *Resolution) ListSenders(day string, conditions Conditions) map[string]*
 	for device, sender := range senders {
 		sender.Sites = slices.Compact(slices.Sorted(slices.Values(sender.Sites)))
 		sender.HasUnsentSheets = conditions.Devices[device].HasUnsentSheets
-		sender.Absence = Absence{Device: device, SinceEpoch: conditions.Devices[device].AbsentSince, SheetsHash: HashSheetIDs(fileIDs[device])}
+		sender.Absence = Absence{
+			Device: device, SinceEpoch: conditions.Devices[device].AbsentSince, Number: max(1, sender.Number), SheetsHash: HashSheetIDs(fileIDs[device]),
+		}
 	}
 	return senders
 }
@@ -141,7 +143,7 @@ func (r *Resolution) ListAwaited(day string, conditions Conditions) []*Sender {
 
 // covers reports whether current is the same absence as the accepted one.
 func (a Absence) covers(current Absence, isInView bool) bool {
-	isSameAbsence := a.SinceEpoch == 0 || a.SinceEpoch == current.SinceEpoch || !isInView
+	isSameAbsence := (a.SinceEpoch == 0 || a.SinceEpoch == current.SinceEpoch || !isInView) && (a.Number == 0 || a.Number == current.Number)
 	return (a.Device == current.Device || a.Device == AnySheet) && a.SheetsHash == current.SheetsHash && isSameAbsence
 }
 

@@ -170,6 +170,12 @@ func (r *Resolution) describeCounted(s *sheet, replacedSites []string) string {
 	if first, _ := r.findRepetition(s); first != nil {
 		notes = append(notes, "unchanged since "+first.day)
 	}
+	isResent := func(f *file) bool {
+		return f.sent.Sheet == "" && !f.sent.IsConverted && !f.hasOwnID && f.State == client.SheetCounted
+	}
+	if s.isDelivery && len(s.Report.References) == 0 && s.files[0].State == client.SheetCounted && slices.ContainsFunc(s.files[1:], isResent) {
+		notes = append(notes, "it was sent more than once, and counts once; send another truck's equal load as separate")
+	}
 	if len(replacedSites) > 0 {
 		notes = append(notes, "its totals for "+JoinSites(replacedSites)+" were replaced by "+s.listReplacements()[0].ID)
 	}
