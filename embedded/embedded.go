@@ -43,6 +43,8 @@ type Config struct {
 	DataDirectory string
 	// Invite is the text that CreateMesh returned. A device needs it on its first start.
 	Invite string
+	// Role is that of a new data directory, and must be empty or unchanged later. The default is [client.RoleMember].
+	Role client.Role
 	// ListenAddress is the HOST:PORT of mesh traffic. The default is port 7420 on all interfaces.
 	ListenAddress string
 	// AdvertiseAddress is the HOST:PORT that peers use, if it differs.
@@ -107,6 +109,7 @@ func Start(config Config) (*Node, error) {
 	device, err := node.Start(node.Config{
 		DataDirectory:         config.DataDirectory,
 		Invite:                config.Invite,
+		Role:                  node.Role(config.Role),
 		ListenAddress:         config.ListenAddress,
 		AdvertiseAddress:      config.AdvertiseAddress,
 		Name:                  config.Name,

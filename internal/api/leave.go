@@ -86,19 +86,21 @@ func (s *Server) prepareLeave(ctx context.Context, status *node.Status) (obstacl
 		}
 	}
 	switch {
-	case !status.IsMember:
+	case !status.IsMember && !status.IsAttached:
 		return nil, explainCause(model.CauseNotMember, nil)
 	case !status.HasMajority:
 		return nil, explainCause(model.CauseNoMajority, status.AwaitedDevices)
 	case rejectedCount > 0:
-		return nil, newError(client.CodeInvalidRequest, "the outbox has %d rejected entries that no other device has, so this device stays a member; "+
+		return nil, newError(client.CodeInvalidRequest, "the outbox has %d rejected entries that no other device has, so this device stays in the mesh; "+
 			"settle or remove them as `ceres outbox` shows", rejectedCount)
 	case status.Superseded.Count > 0:
 		return nil, newError(client.CodeInvalidRequest, "this device keeps the replaced outcomes of %d jobs, which the mesh does not store, so it stays a member; "+
 			"check them, and then move or delete %s", status.Superseded.Count, status.Superseded.Directory)
 	case queuedCount > 0:
-		return newError(client.CodeTimeout, "the outbox has %d entries that are not saved yet, so this device stays a member; "+
+		return newError(client.CodeTimeout, "the outbox has %d entries that are not saved yet, so this device stays in the mesh; "+
 			"keep this node running, and repeat `ceres leave`", queuedCount), nil
+	case status.IsAttached: // It holds no shard.
+		return nil, nil
 	}
 	shardCount, err := s.config.Device.PrepareDeparture(ctx)
 	if err != nil {

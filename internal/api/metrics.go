@@ -63,6 +63,7 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("members", "Members of the installed view.", float64(status.MemberCount))
 	emitGauge("ready", "1 if this device is a member that has caught up.", booleanValues[status.IsReady])
 	emitGauge("has_majority", "1 if a majority of the view answers.", booleanValues[status.HasMajority])
+	emitCounter("proxied_requests", "Requests of attached devices that this member has received.", status.ProxiedRequests)
 	emitGauge("paused", "1 if job execution is paused.", booleanValues[!status.IsAcceptingJobs])
 	emitGauge("held_shards", "Shards whose group includes this device.", float64(status.HeldShards))
 	emitGauge("unsynced_shards", "Held shards that this device is still copying.", float64(status.UnsyncedShards))

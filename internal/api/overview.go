@@ -18,9 +18,13 @@ const (
 	maxListedLostDevices = 20
 )
 
-func (s *Server) getOverview(writer http.ResponseWriter, _ request) error {
+func (s *Server) getOverview(writer http.ResponseWriter, request request) error {
 	status := s.config.Device.GetStatus()
-	return writeJSON(writer, http.StatusOK, makeOverview(&status, s.config.Device.GetView()))
+	var view node.View
+	if !status.IsAttached || status.Proxy != nil {
+		view, _ = s.config.Device.ReadView(request.Context()) // After an error it is empty, and the status names the cause.
+	}
+	return writeJSON(writer, http.StatusOK, makeOverview(&status, view))
 }
 
 func makeOverview(status *node.Status, view node.View) client.Overview {

@@ -7,7 +7,7 @@ import (
 )
 
 func (*fakeDevice) QueryMembers(context.Context, model.Query) (model.QueryResult, error) {
-	return model.QueryResult{Objections: map[model.DeviceID]bool{{1}: false}}, nil
+	return model.QueryResult{Objections: map[model.DeviceID]bool{{1}: false, {2}: false, {3}: false}}, nil
 }
 
 func (*fakeDevice) SetQueryResponder(func(string) bool) {}

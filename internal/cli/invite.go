@@ -39,7 +39,7 @@ func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return err
 	case c.Replace:
-		console.printNotice("Replaced: earlier invites admit no device. One that is off or out of range now needs this invite to return.")
+		console.printNotice("Replaced: earlier invites admit no device. One that is attached, off or out of range now needs this invite to return.")
 	case !session.status.HasMajority:
 		console.printNotice("This device has no majority, so it cannot tell whether the invite has been replaced.")
 	}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/embedded"
 	"cepheid.example/ceres/internal/version"
 )
@@ -19,6 +20,7 @@ import (
 type nodeCommand struct {
 	dataDirectoryFlag
 	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on the first start of a device or of a copied data directory, and harmless later."`
+	Role            string        `env:"CERES_ROLE" placeholder:"ROLE" help:"member or attached; needed on the first start only. An attached device stores no jobs and does not count toward the majority, so it may be switched off at any time. The default is member."`
 	Listen          string        `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
 	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
@@ -48,6 +50,7 @@ Examples:
 	ceres node                                    # the device that ran init, or any restart
 	ceres node --invite-file invite.txt           # join on the same network
 	ceres node --invite-file invite.txt --peer 10.0.4.17:7420
+	ceres node --invite-file invite.txt --role attached   # a phone that is off at night
 	ceres node --web :7421                        # let phones open the web page`
 }
 
@@ -108,6 +111,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 	running, err := embedded.Start(embedded.Config{
 		DataDirectory:         c.DataDirectory,
 		Invite:                invite,
+		Role:                  client.Role(c.Role),
 		ListenAddress:         c.Listen,
 		AdvertiseAddress:      c.Advertise,
 		APIAddress:            c.API,

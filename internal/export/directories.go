@@ -109,6 +109,9 @@ func (d *Directories) addDirectory(path string) error {
 	mayHaveSheets := d.readOutbox(path)
 	for _, paths := range replicas {
 		d.blobDirectories = append(d.blobDirectories, paths.Blobs)
+		if paths.IsAttached {
+			continue
+		}
 		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths, mayHaveSheets) })
 		if err != nil {
 			d.addProblem("read %s: %v", paths.Store, err)

@@ -15,6 +15,9 @@ func (n *Node) UpdateCatalog(ctx context.Context, change model.CatalogChange) (m
 		cause   model.Cause
 	}
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return d.attachment.updateCatalog(ctx, change)
+	}
 	updated, err := tryCall(ctx, d, change.CountItems()*model.MaxCatalogValueSize, func(done func(result)) {
 		d.core.UpdateCatalog(change, func(catalog model.Catalog, cause model.Cause) { done(result{catalog, cause}) })
 	})
@@ -24,8 +27,11 @@ func (n *Node) UpdateCatalog(ctx context.Context, change model.CatalogChange) (m
 	return updated.catalog, updated.cause, err
 }
 
-// GetCatalog returns the catalog of the installed view, which may be outdated.
+// GetCatalog returns the catalog of the installed view, which may be outdated. An attached device has the latest that it has read.
 func (n *Node) GetCatalog() model.Catalog {
+	if a := n.driver.Load().attachment; a != nil {
+		return a.getCatalog()
+	}
 	if view := n.driver.Load().view.Load(); view != nil {
 		return view.Catalog
 	}

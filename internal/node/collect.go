@@ -53,18 +53,26 @@ func (d *driver) runCollector() {
 			interval = min(2*interval, maxCollectInterval)
 		case <-d.diskPressure:
 			d.retryBlobWrite()
-			d.loop.post(func() { d.core.ReleaseFormerShards() })
-			d.collectBlobs(blob.CollectAll)
-			d.storage.ReclaimSpace(d.context, func() {
-				d.loop.post(d.storage.ReleaseTables)
-				d.disk.expire()
-			})
+			d.reclaimSpace()
 			select {
 			case <-d.context.Done():
 			case <-time.After(pressureCollectInterval):
 			}
 		}
 	}
+}
+
+func (d *driver) reclaimSpace() {
+	if d.attachment != nil {
+		d.collectBlobs(blob.CollectAll)
+		return
+	}
+	d.loop.post(func() { d.core.ReleaseFormerShards() })
+	d.collectBlobs(blob.CollectAll)
+	d.storage.ReclaimSpace(d.context, func() {
+		d.loop.post(d.storage.ReleaseTables)
+		d.disk.expire()
+	})
 }
 
 // retryBlobWrite ends the time for which a failed write makes the disk count as full.
@@ -79,6 +87,9 @@ func (d *driver) retryBlobWrite() {
 func (d *driver) collectBlobs(mode blob.CollectMode) {
 	// The only error is a stopped core, after which nothing is deleted.
 	freedSize, _ := d.blobs.Collect(func() (map[model.Digest]struct{}, error) {
+		if d.attachment != nil {
+			return map[model.Digest]struct{}{}, nil // No saved job depends on an attached device.
+		}
 		return call(d.context, d, func(done func(map[model.Digest]struct{})) {
 			referenced := d.core.ListReferencedBlobs()
 			// The write that ended a reference must be durable before the blob is deleted.
@@ -91,6 +102,9 @@ func (d *driver) collectBlobs(mode blob.CollectMode) {
 }
 
 func (d *driver) restoreBlobs() {
+	if d.attachment != nil {
+		return
+	}
 	d.loop.post(func() {
 		if d.core != nil { // The exchange serves peers before the core exists.
 			d.core.RestoreBlobs()

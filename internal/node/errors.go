@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"cepheid.example/ceres/internal/node/datadir"
+	"cepheid.example/ceres/internal/node/proxy"
 )
 
 // Errors of the package, for errors.Is. The wrapping error names the values.
@@ -17,6 +18,12 @@ var (
 	ErrOutputUnavailable = errors.New("output is unavailable")
 	// ErrClosed means that the device has stopped, or is restarting as a new device.
 	ErrClosed = errors.New("device is stopped")
+	// ErrMemberOnly refuses, on an attached device, what needs a view or a vote.
+	ErrMemberOnly = errors.New("this device is attached, and the request needs a member")
+	// ErrNoProxy, ErrProxyBusy and ErrProxyFailed end a request of an attached device that has no model.Cause.
+	ErrNoProxy     = proxy.ErrNoProxy
+	ErrProxyBusy   = proxy.ErrBusy
+	ErrProxyFailed = proxy.ErrUnfit
 
 	ErrInvalidConfig  = datadir.ErrInvalidConfig
 	ErrMeshExists     = errors.New("data directory already belongs to a mesh")

@@ -28,7 +28,7 @@ func Init(path string, groupSize int, administratorKeyPath string) (invite strin
 		return "", err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	for _, name := range []string{identity.AdministratorFileName, identity.DeviceFileName, datadir.PeersName} {
+	for _, name := range []string{identity.AdministratorFileName, identity.DeviceFileName, datadir.PeersName, datadir.AttachedName} {
 		if directory.HasEntry(name) {
 			return "", fmt.Errorf("%w: %s exists", ErrMeshExists, directory.GetPath(name))
 		}

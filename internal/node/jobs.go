@@ -10,6 +10,7 @@ import (
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // maxRequestInputSize bounds Node.requestInputSize; further submissions are refused as overloaded.
@@ -81,6 +82,9 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 
 // submitJob passes job to the core, and adds the time outside it to the answer's phases.
 func (d *driver) submitJob(ctx context.Context, job *model.Job, wait time.Duration, receivedAt time.Time) (model.Answer, error) {
+	if d.attachment != nil {
+		return d.attachment.requestAnswer(ctx, wire.ProxySubmit, job, wait)
+	}
 	var submittedAt time.Time
 	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) func() {
 		submittedAt = time.Now()
@@ -104,6 +108,9 @@ func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.An
 	}
 	n.counters.reads.Add(1)
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return d.attachment.requestAnswer(ctx, wire.ProxyRead, &model.Job{ID: id}, wait)
+	}
 	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) func() { return d.core.Read(id, wait, done) })
 }
 

@@ -95,7 +95,13 @@ func (d *driver) explainJoinFailure() string {
 		}
 		return "" // The core's status names the awaited devices.
 	}
-	var reason string
+	if d.loaded.IsRelocated {
+		return d.describeSilentContacts() + "; " + relocationHint
+	}
+	return d.describeSilentContacts()
+}
+
+func (d *driver) describeSilentContacts() (reason string) {
 	switch contacts := d.listContacts(); {
 	case len(contacts) > 0:
 		addresses := make([]string, len(contacts))
@@ -110,9 +116,6 @@ func (d *driver) explainJoinFailure() string {
 	}
 	if advertised, _ := netip.ParseAddrPort(d.getAddress()); advertised.Addr().IsLoopback() && d.transport.LocalAddress().Addr().IsUnspecified() {
 		reason += "; no network interface is known to be connected"
-	}
-	if d.loaded.IsRelocated {
-		reason += "; " + relocationHint
 	}
 	return reason
 }

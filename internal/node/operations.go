@@ -15,6 +15,9 @@ const listPageSize = 2 << 20
 // ListPage returns the page of the mesh's jobs that starts at from.
 func (n *Node) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return d.attachment.listPage(ctx, filter, from)
+	}
 	return call(ctx, d, func(done func(model.ListPage)) {
 		d.startRequest(ctx, func() { d.core.ListPage(filter, from, listPageSize, done) })
 	})
@@ -26,6 +29,9 @@ func (n *Node) Describe(ctx context.Context, id string) (model.JobDescription, e
 		return model.JobDescription{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
 	}
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return d.attachment.describeJob(ctx, id)
+	}
 	return call(ctx, d, func(done func(model.JobDescription)) { d.core.Describe(id, done) })
 }
 
@@ -38,6 +44,9 @@ func (n *Node) SurveyMembers(ctx context.Context) (membership.Survey, error) {
 // QueryMembers returns the answers that the members' applications give within a few seconds.
 func (n *Node) QueryMembers(ctx context.Context, request model.Query) (model.QueryResult, error) {
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return d.attachment.queryMembers(ctx, request)
+	}
 	return call(ctx, d, func(done func(model.QueryResult)) { d.core.QueryMembers(request, done) })
 }
 

@@ -35,6 +35,9 @@ func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadClo
 	if file, err := d.blobs.Open(output); err == nil {
 		return file, nil
 	}
+	if d.attachment != nil {
+		return d.attachment.openOutput(ctx, answer)
+	}
 	reader, err := d.fetchOutput(ctx, output, answer.Holders)
 	if !errors.Is(err, blob.ErrUnavailable) {
 		return reader, err

@@ -103,6 +103,16 @@ func (f *peerFile) update(members []*model.Member, self model.DeviceID) {
 	f.startWrite()
 }
 
+// replace remembers the referrals of an attached device.
+func (f *peerFile) replace(addresses []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isValid || !slices.Equal(addresses, f.addresses) {
+		f.addresses, f.isValid = addresses, true
+		f.startWrite()
+	}
+}
+
 func (f *peerFile) startWrite() {
 	f.isDirty = true
 	if !f.isWriting {

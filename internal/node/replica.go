@@ -22,6 +22,8 @@ type ReplicaPaths struct {
 	Store, Blobs string
 	// IsSetAside means that the store lost a fork or failed a check.
 	IsSetAside bool
+	// IsAttached means that there is no store, because the device is attached.
+	IsAttached bool
 	// AbandonedID is the device ID, if any, under which the directory has learned that a recovery abandoned it.
 	AbandonedID string
 	// IsKnownCopy means that a node has found the store restored, relocated or truncated, and no view has admitted it since.
@@ -35,7 +37,7 @@ func ListReplicas(path string) []ReplicaPaths {
 	directory := datadir.Directory{Path: path}
 	replicas := []ReplicaPaths{{Store: directory.GetPath(datadir.StoreName), Blobs: directory.GetPath(datadir.BlobsName)}}
 	replicas[0].IsKnownCopy = directory.HasEntry(datadir.KnownCopyName) || directory.HasEntry(datadir.TruncatedStoreName)
-	replicas[0].HasForkReport = directory.HasEntry(forkReportName)
+	replicas[0].HasForkReport, replicas[0].IsAttached = directory.HasEntry(forkReportName), directory.HasEntry(datadir.AttachedName)
 	abandonedID, _ := os.ReadFile(directory.GetPath(abandonedName)) // Most directories have no such file.
 	replicas[0].AbandonedID = string(abandonedID)
 	for _, prefix := range []string{datadir.ForkedPrefix, datadir.DamagedPrefix} {

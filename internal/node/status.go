@@ -23,6 +23,7 @@ import (
 type Counters struct {
 	Submissions         uint64
 	Reads               uint64
+	ProxiedRequests     uint64            // of attached devices
 	Refusals            map[string]uint64 // of submissions and reads, by model.RefusalReason
 	Executions          uint64            // sandbox runs started under a lease
 	Reruns              map[string]uint64 // the other sandbox runs, by model.RerunPurpose
@@ -72,12 +73,15 @@ type counters struct {
 	submissions, reads, executions, executionFailures    atomic.Uint64
 	sent                                                 messageCounters
 	messagesReceived, malformedMessages, droppedMessages atomic.Uint64
-	viewsInstalled, repairBytesReceived                  atomic.Uint64
+	viewsInstalled, repairBytesReceived, proxiedRequests atomic.Uint64
 }
 
 // Status is the health of a device.
 type Status struct {
 	model.Status
+	// IsAttached is the role. Such a device has a Proxy or else a JoinError, and of model.Status only the mesh's part.
+	IsAttached bool
+	Proxy      *ProxyStatus
 	DeviceName string
 	Counters
 	Address         string // advertised HOST:PORT
@@ -124,7 +128,9 @@ func (n *Node) GetStatus() Status {
 		}
 		done(status)
 	})
-	if err != nil {
+	if d.attachment != nil {
+		status = d.attachment.getStatus()
+	} else if err != nil {
 		status.Device, status.JoinError = d.device.ID, context.Cause(d.context).Error()
 	}
 	status.DeviceName, status.Routing = n.config.Name, d.transport.GetRoutingReport()
@@ -132,6 +138,7 @@ func (n *Node) GetStatus() Status {
 	status.Counters = Counters{
 		Submissions:         n.counters.submissions.Load(),
 		Reads:               n.counters.reads.Load(),
+		ProxiedRequests:     n.counters.proxiedRequests.Load(),
 		Refusals:            n.counters.refusals.makeMap(),
 		Executions:          n.counters.executions.Load(),
 		Reruns:              n.counters.reruns.makeMap(),
@@ -155,8 +162,11 @@ func (n *Node) GetStatus() Status {
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.BlobWriteFailure = d.blobs.GetWriteError()
-	confinement := d.sandbox.GetConfinement()
-	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
+	if d.sandbox != nil {
+		confinement := d.sandbox.GetConfinement()
+		status.Workers = n.config.Workers
+		status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
+	}
 	status.IsExclusionRecent, status.Exclusion = d.gate.HasRecentExclusion(recentExclusionAge), d.join.getExclusion()
 	status.RefusedAbandonedDevice = d.gate.FindRejectedAbandonedDevice(recentExclusionAge)
 	status.IncompatibleDevices = d.gate.ListIncompatibleDevices(recentExclusionAge)
@@ -164,7 +174,7 @@ func (n *Node) GetStatus() Status {
 	status.MissesRestores = d.loaded.LacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
-	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
+	status.RunningJobs, status.IsAcceptingJobs = int(d.runningCount.Load()), !n.isRejectingJobs.Load()
 	status.HasDiskSpace, status.FreeDiskBytes = freeSize > 0, max(freeSize, 0)
 	return status
 }
@@ -180,8 +190,12 @@ type View struct {
 }
 
 // GetView returns the installed view, whose epoch is 0 before the first one.
+// An attached device has only the policy, without its lists of members; see ReadView.
 func (n *Node) GetView() View {
 	d := n.driver.Load()
+	if d.attachment != nil {
+		return View{Policy: *d.attachment.policy.Load()}
+	}
 	view := d.view.Load()
 	if view == nil {
 		return View{}

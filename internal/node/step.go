@@ -108,6 +108,9 @@ func (d *driver) handleMessages(messages []transport.Message) {
 
 // call runs start as a step, and waits until some step calls done, which must happen at most once.
 func call[Result any](ctx context.Context, d *driver, start func(done func(Result))) (Result, error) {
+	if d.attachment != nil {
+		return *new(Result), ErrMemberOnly
+	}
 	results := make(chan Result, 1)
 	d.loop.post(func() { start(func(result Result) { results <- result }) })
 	return waitForResult(ctx, d, results)
@@ -115,6 +118,9 @@ func call[Result any](ctx context.Context, d *driver, start func(done func(Resul
 
 // tryCall is call for a client's request of size bytes, which a full queue refuses with errQueueFull.
 func tryCall[Result any](ctx context.Context, d *driver, size int, start func(done func(Result))) (result Result, err error) {
+	if d.attachment != nil {
+		return result, ErrMemberOnly
+	}
 	results := make(chan Result, 1)
 	refusedCount := d.loop.tryPost(event{size: size, run: func() { start(func(result Result) { results <- result }) }})
 	if refusedCount > 0 {

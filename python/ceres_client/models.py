@@ -365,6 +365,13 @@ class Program(TypedDict):
     digest: str
 
 
+class Proxy(TypedDict):
+    address: str
+    device_id: str
+    nearby: bool
+    """It is in the device's site."""
+
+
 class TallyQuestion(TypedDict):
     answer: NotRequired[str]
     """That of the chosen choice. It is absent while the question is open."""
@@ -588,11 +595,15 @@ class Status(TypedDict):
     """Uncommitted records on this device."""
     problems: list[Problem]
     """Root causes, the most severe first."""
+    proxy: NotRequired[Proxy]
+    """The member through which an attached device sends its requests."""
     queued_jobs: int
     ready: bool
-    """A member that has caught up."""
+    """A member that has caught up, or an attached device whose proxy has a majority."""
     resend_job_ids: list[str]
     """The first 100 jobs that this device held and that the mesh has given another outcome after a fork or a recovery."""
+    role: NotRequired[Literal["member", "attached"]]
+    """An attached device has no shard, worker or vote. It reports the mesh as its proxy sees it."""
     running_jobs: int
     spot_checks: int
     """Runs by which this process has checked other workers."""

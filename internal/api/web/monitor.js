@@ -7,7 +7,7 @@ import { clearOverview, refreshOverview } from "./overview.js";
 import { showProblems } from "./problems.js";
 
 /** @typedef {import("./problems.js").Problem} Problem */
-/** @typedef {{member: boolean, member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
+/** @typedef {{member: boolean, role?: string, member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
 /** @typedef {{id: string, state: string, age_s: number, latency_ms: number, file?: string, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
 /** @typedef {{device_id: string, name?: string, version?: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
@@ -111,7 +111,7 @@ export async function refreshMonitor() {
   /** @type {[Status & {epoch: number}, Activity]} */
   const [status, { recent, seconds }] = await Promise.all([requestJson("/v1/status", { signal }), requestJson("/v1/activity", { signal })]);
   // A quorum without a field majority still installs views.
-  const hasCurrentView = status.member && (status.has_majority || status.problems.some(({ code }) => code === "no_field_majority"));
+  const hasCurrentView = (status.member || status.role === "attached") && (status.has_majority || status.problems.some(({ code }) => code === "no_field_majority"));
   if (hasCurrentView) {
     showProblems(status.problems, Math.max(await refreshOverview(status.epoch, signal), status.field_size - status.member_count));
     showText("member-count", `${status.member_count.toLocaleString()} of ${status.field_size.toLocaleString()}`);

@@ -9,7 +9,7 @@ const FEW_DEVICES = "The mesh stops if it loses more devices. Keep all of them c
 /** @type {Record<string, string | undefined>} by Problem.code */
 const ADVICE = {
   node_unreachable: "The node does not answer. Check that this phone is on its Wi-Fi, and move closer. Your files wait here, and are sent while this page is open.",
-  no_majority: CUT_OFF, no_field_majority: CUT_OFF, not_member: CUT_OFF, restored: CUT_OFF,
+  no_majority: CUT_OFF, no_field_majority: CUT_OFF, not_member: CUT_OFF, restored: CUT_OFF, no_proxy: CUT_OFF,
   abandoned: UNUSABLE, revoked: UNUSABLE, invite_replaced: UNUSABLE, disk_full: UNUSABLE, upgrade_needed: UNUSABLE,
   thin_majority: FEW_DEVICES, no_redundancy: FEW_DEVICES,
   shard_blocked: "Some jobs wait for devices that are missing. Find them under Mesh, and switch them on or bring them in range.",
@@ -18,6 +18,7 @@ const ADVICE = {
   outbox_rejected: "A queued file needs a decision. Look for it in your list, or under Day's sum.",
   no_workers: "No device runs jobs now. Files that you send wait, and run once a device that runs jobs is switched on or resumed.",
   paused: "This node is paused, so only other devices run jobs. You can send files as usual.",
+  distant_proxy: "This node reaches the mesh through another site, which is slower. You can send files as usual.",
   catching_up: "This node is catching up. You can send files as usual.",
   merging: "Two parts of the mesh are merging. Keep all devices switched on and in range.",
 };

@@ -141,10 +141,10 @@ func (s *Service) startConversion(ctx context.Context) <-chan singleflight.Resul
 }
 
 // RunConversions converts the names of an earlier release if this device leads, and again if it brings old records, until ctx ends.
-// No other device could tell that those have arrived. It returns at once in a mesh that has none.
+// No other device could tell that those have arrived. It returns at once in a mesh that has none, and on an attached device.
 func (s *Service) RunConversions(ctx context.Context) {
 	isDue, supersededCount := false, 0
-	for interval := conversionCheckInterval; isFromEarlierRelease(s.device.GetCatalog()); {
+	for interval := conversionCheckInterval; isFromEarlierRelease(s.device.GetCatalog()) && !s.device.GetStatus().IsAttached; {
 		select {
 		case <-ctx.Done():
 			return

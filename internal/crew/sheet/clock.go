@@ -63,13 +63,7 @@ type clockCheck struct {
 // isMeshDateWithin reports whether more than half of the members that answer have a date from first to last.
 func (s *Service) isMeshDateWithin(ctx context.Context, first, last string) (bool, error) {
 	result, err := s.device.QueryMembers(ctx, model.Query{Text: dateQuery + first + " " + last, EndsAtMajority: true})
-	presentCount := 0
-	for _, member := range s.device.GetView().Members {
-		if !member.IsAbsent() {
-			presentCount++
-		}
-	}
-	if err == nil && 2*len(result.Objections) <= presentCount {
+	if err == nil && 2*len(result.Objections) <= s.device.GetStatus().MemberCount {
 		err = &UnavailableError{Answer: model.Answer{Cause: model.CauseTimeout}}
 	}
 	return 2*result.CountAgreements() > len(result.Objections), err

@@ -18,7 +18,7 @@ import (
 )
 
 // A device may queue a sheet only while sums wait for it. They wait for each device that has registered, which it does with
-// its first sheet, and for every device of a small mesh. It ends their wait for a day by declaring that day finished.
+// its first sheet, and for every member of a small mesh. It ends their wait for a day by declaring that day finished.
 
 const (
 	// maxSmallMeshSize is the number of members up to which sums wait for all of them.
@@ -241,7 +241,7 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 	sender.eventMutex.Lock()
 	defer sender.eventMutex.Unlock()
 	status := s.device.GetStatus()
-	if !status.HasMajority || !status.IsMember || status.HasLeft || sender.isLeaveInProgress {
+	if !status.HasMajority || !status.IsMember && !status.IsAttached || status.HasLeft || sender.isLeaveInProgress {
 		sender.isChecked, sender.hasReadUsage = false, false
 		return status.HasLeft
 	}
@@ -293,7 +293,7 @@ func (s *Service) isFirstMember() bool {
 // findWhetherAwaited makes a device of a small mesh a sender once any device uses sheets. It needs eventMutex.
 func (s *Service) findWhetherAwaited(ctx context.Context) (bool, error) {
 	sender := &s.sender
-	isSmall := len(s.device.GetView().Members) <= maxSmallMeshSize
+	isSmall := !s.device.GetStatus().IsAttached && len(s.device.GetView().Members) <= maxSmallMeshSize
 	if !sender.isMeshInUse.Load() && (isSmall && !sender.hasReadUsage || sender.get().IsLeaving) {
 		for _, id := range []string{usageHint, legacy.DayLog + "0"} {
 			exists, err := s.hasHint(ctx, id)

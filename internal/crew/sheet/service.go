@@ -27,6 +27,7 @@ type Device interface {
 	event.Device
 	GetStatus() node.Status
 	GetView() node.View
+	ReadView(ctx context.Context) (node.View, error)
 	QueryMembers(ctx context.Context, query model.Query) (model.QueryResult, error)
 	SetQueryResponder(objectsTo func(query string) bool)
 }

@@ -26,6 +26,7 @@ type View struct {
 type Gate struct {
 	device          *identity.Device
 	maxFeatureLevel model.FeatureLevel
+	isAttached      bool
 	transport       *transport.Transport
 	view            atomic.Pointer[View]
 	hasMajority     atomic.Bool
@@ -33,12 +34,20 @@ type Gate struct {
 
 // Listen starts a transport with a new Gate as config.Gatekeeper. Until InstallView, it admits every certified device.
 func Listen(config transport.Config, maxFeatureLevel model.FeatureLevel) (*Gate, *transport.Transport, error) {
-	gate := &Gate{device: config.Device, maxFeatureLevel: maxFeatureLevel}
-	gate.view.Store(&View{})
-	config.Gatekeeper = gate
+	return (&Gate{device: config.Device, maxFeatureLevel: maxFeatureLevel}).listen(config)
+}
+
+// ListenAttached is Listen for an attached device, whose views have only a policy.
+func ListenAttached(config transport.Config, maxFeatureLevel model.FeatureLevel) (*Gate, *transport.Transport, error) {
+	return (&Gate{device: config.Device, maxFeatureLevel: maxFeatureLevel, isAttached: true}).listen(config)
+}
+
+func (g *Gate) listen(config transport.Config) (*Gate, *transport.Transport, error) {
+	g.view.Store(&View{})
+	config.Gatekeeper, config.IsAttached = g, func(encoded string) bool { return decodeStatement(encoded).isAttached }
 	var err error
-	gate.transport, err = transport.Listen(config)
-	return gate, gate.transport, err
+	g.transport, err = transport.Listen(config)
+	return g, g.transport, err
 }
 
 // InstallView passes the members to the transport. Devices that the policy excludes are cut off before it returns.

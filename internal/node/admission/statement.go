@@ -11,17 +11,22 @@ import (
 type statement struct {
 	maxFeatureLevel model.FeatureLevel
 	// epoch is that of the installed view, and branchHash the hash of its last branch. Both are zero without a view.
-	epoch       model.Epoch
-	branchHash  uint64
-	hasMajority bool
+	epoch                   model.Epoch
+	branchHash              uint64
+	hasMajority, isAttached bool
 	// retainedInstance is identity.Device.RetainedInstance, if the device has another instance by now.
 	retainedInstance uint64
 }
 
+const (
+	flagHasMajority = 1 << iota
+	flagIsAttached
+)
+
 // GetStatement implements transport.Gatekeeper.
 func (g *Gate) GetStatement() string {
 	history := g.view.Load().History
-	own := statement{maxFeatureLevel: g.maxFeatureLevel, epoch: history.Epoch, hasMajority: g.hasMajority.Load()}
+	own := statement{maxFeatureLevel: g.maxFeatureLevel, epoch: history.Epoch, hasMajority: g.hasMajority.Load(), isAttached: g.isAttached}
 	own.branchHash, _ = history.Lineage.GetBranchHash(history.Epoch)
 	if g.device.RetainedInstance != g.device.Instance {
 		own.retainedInstance = g.device.RetainedInstance
@@ -32,7 +37,10 @@ func (g *Gate) GetStatement() string {
 func (s *statement) encode() string {
 	var flags uint64
 	if s.hasMajority {
-		flags = 1
+		flags = flagHasMajority
+	}
+	if s.isAttached {
+		flags |= flagIsAttached
 	}
 	var data []byte
 	for _, value := range []uint64{uint64(s.maxFeatureLevel), uint64(s.epoch), s.branchHash, flags, s.retainedInstance} {
@@ -48,7 +56,8 @@ func decodeStatement(encoded string) statement {
 		data = data[max(size, 0):] // A malformed value is 0, and so is each later one.
 		return value
 	}
-	return statement{model.FeatureLevel(decodeNext()), model.Epoch(decodeNext()), decodeNext(), decodeNext()&1 != 0, decodeNext()}
+	level, epoch, branchHash, flags := model.FeatureLevel(decodeNext()), model.Epoch(decodeNext()), decodeNext(), decodeNext()
+	return statement{level, epoch, branchHash, flags&flagHasMajority != 0, flags&flagIsAttached != 0, decodeNext()}
 }
 
 // getRetainedID returns the earlier ID of the data directory that holds key, or zero.

@@ -17,6 +17,9 @@ import (
 
 var deviceRecordKey = []byte{store.DriverPrefix, 'd'}
 
+var errRelocated = fmt.Errorf("the data directory comes from another machine or path, so it is a new device, and %w; "+
+	"pass --invite-file, or --moved if the original will never run again", ErrInviteRequired)
+
 // DeviceRecord ties a device ID to one store at one location. Because it lives
 // in the store, a lost store always means a new device ID.
 type DeviceRecord struct {
@@ -82,13 +85,15 @@ func ReplaceStamp(directory *Directory, storage *store.Store) error {
 	return record.commit(directory, storage)
 }
 
-// HasJoined reports whether the directory has ever held a view.
+// HasJoined reports whether the directory has ever held a view or had a proxy. An attached device has no storage.
 func HasJoined(directory *Directory, storage *store.Store) bool {
 	hasProtocolState := false
-	storage.Scan(nil, []byte{store.DriverPrefix}, func(_, _ []byte) bool {
-		hasProtocolState = true
-		return false
-	})
+	if storage != nil {
+		storage.Scan(nil, []byte{store.DriverPrefix}, func(_, _ []byte) bool {
+			hasProtocolState = true
+			return false
+		})
+	}
 	return hasProtocolState || directory.HasEntry(PeersName)
 }
 
@@ -139,8 +144,7 @@ func (l DeviceLoader) LoadDevice() (loaded LoadedDevice, err error) {
 	needsNewKey := loaded.IsRelocated || l.IsCloned
 	switch {
 	case loaded.IsRelocated && invite == nil:
-		return loaded, fmt.Errorf("the data directory comes from another machine or path, so it is a new device, and %w; "+
-			"pass --invite-file, or --moved if the original will never run again", ErrInviteRequired)
+		return loaded, errRelocated
 	case l.IsCloned && invite == nil:
 		return loaded, fmt.Errorf("a copy of this data directory runs under the same device ID, so this one is a new device, and %w; "+
 			"start it with --invite-file, and it keeps its jobs", ErrInviteRequired)

@@ -11,11 +11,12 @@ import (
 // Channel selects a message's handler and its priority.
 type Channel uint8
 
-// The channels, in descending order of priority.
+// The channels. The first three are in descending order of priority.
 const (
 	Control Channel = iota // quorum traffic
 	Repair                 // bulk protocol messages
 	Blob                   // payload chunks; the sender does its own congestion control
+	Proxy                  // requests of attached devices, with the priority of Control
 	channelCount
 )
 
@@ -59,6 +60,9 @@ type Config struct {
 	Link LinkProfile
 	// Gatekeeper decides about admission. Without one, every device with a certificate of the mesh is admitted.
 	Gatekeeper Gatekeeper
+	// IsAttached, if set, reports whether a statement is that of an attached device. A session with such a device at either
+	// end takes the direct path, and the router neither sees nor probes it: the device's radio sleeps, and its silence is normal.
+	IsAttached func(statement string) bool
 	// OnRejected, if set, reports that the peer at address refused a handshake of
 	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrFeatureLevel, ErrUnknownReason or one of the
 	// admission errors of package identity. It is not authenticated: it may explain a failed join,

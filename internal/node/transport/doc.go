@@ -10,6 +10,7 @@
 //   - repair carries repair pages and view snapshots. Priority: lowest, alternating with blob.
 //   - blob carries chunks of programs, inputs and outputs, under their own congestion control.
 //     Priority: lowest, alternating with repair.
+//   - proxy carries the requests of attached devices, always on the direct path. Priority: as control.
 //
 // Send queues a message and Flush transmits the queue. Small messages to one peer on one channel share
 // a datagram. A UDP payload has at most 1,232 bytes, a message in one datagram 1,171 bytes, and a

@@ -228,7 +228,8 @@ func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now 
 	t.counters.handshakes.Add(1)
 	s.provenSequence = min(s.provenSequence, message.sequence)
 	t.recordReceipt(s, message.sequence, d.route, now)
-	if !d.route.isRelayed() {
+	s.device.isAttached = t.isAttachedStatement != nil && t.isAttachedStatement(message.statement)
+	if !d.route.isRelayed() && t.isRouted(s) {
 		t.router.RecordData(s.directPeer, now)
 	}
 	return true

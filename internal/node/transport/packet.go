@@ -22,8 +22,8 @@ const (
 )
 
 var (
-	messageClasses  = [channelCount]class{Control: classControl, Repair: classRepair, Blob: classBlob}
-	fragmentClasses = [channelCount]class{Control: classControlFragment, Repair: classRepair, Blob: classBlob}
+	messageClasses  = [channelCount]class{Control: classControl, Repair: classRepair, Blob: classBlob, Proxy: classControl}
+	fragmentClasses = [channelCount]class{Control: classControlFragment, Repair: classRepair, Blob: classBlob, Proxy: classControlFragment}
 	classChannels   = [classCount]Channel{classRepair: Repair, classBlob: Blob}
 )
 

@@ -159,7 +159,7 @@ func (t *Transport) openData(s *session, header *dataHeader, d datagram, now tim
 		s.supersededAt = 0
 	}
 	// A routing message has a datagram of its own, and is no evidence that the peer relies on this path.
-	if !s.isRelayed && len(frames) > 0 && frameKind(frames[0]>>4) != frameRouting {
+	if !s.isRelayed && len(frames) > 0 && frameKind(frames[0]>>4) != frameRouting && t.isRouted(s) {
 		t.router.RecordData(s.directPeer, now)
 	}
 	if !t.handleFrames(s, frames, d.route, now) {
@@ -191,9 +191,9 @@ func (t *Transport) handleFrames(s *session, frames []byte, path route, now time
 		case frameEcho:
 			isValid = t.handleEcho(s, f)
 		case frameRouting:
-			isValid = !path.isRelayed() && t.router.HandleMessage(s.directPeer, cmp.Or(path.local, t.boundAddress), f.body, now)
+			isValid = !path.isRelayed() && t.isRouted(s) && t.router.HandleMessage(s.directPeer, cmp.Or(path.local, t.boundAddress), f.body, now)
 		case frameRelay:
-			isValid = !path.isRelayed() && t.handleRelayFrame(s, f, now)
+			isValid = !path.isRelayed() && t.isRouted(s) && t.handleRelayFrame(s, f, now)
 		}
 		if !isValid {
 			return false

@@ -86,7 +86,8 @@ func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
 	if to.Device == (model.DeviceID{}) {
 		return nil
 	}
-	choice, s := t.router.SelectPath(to, now), t.findSession(to, now)
+	s := t.findSession(to, now)
+	choice := t.selectPath(to, s, now)
 	if s == nil {
 		return nil
 	}

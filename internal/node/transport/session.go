@@ -35,6 +35,7 @@ type remoteDevice struct {
 	secret     [32]byte
 	generation uint32 // of its certificate; zero if only the view vouched for it
 	statement  string // of its latest proven handshake
+	isAttached bool   // by that statement
 	sessions   []*session
 	// newest answered the most recent challenge, which was issued at provenAt.
 	newest   *session

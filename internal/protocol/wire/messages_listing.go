@@ -107,8 +107,11 @@ type DescribeReply struct {
 }
 
 func (m *DescribeReply) code(c *coder) {
-	report := &m.Report
 	codeUint(c, &m.ID)
+	codeJobReport(c, &m.Report)
+}
+
+func codeJobReport(c *coder, report *model.JobReport) {
 	codeBool(c, &report.IsVoter)
 	codeList(c, &report.AwaitedDevices, codeDevice)
 	codeRecordStage(c, &report.Stage)
@@ -122,10 +125,12 @@ func (m *DescribeReply) code(c *coder) {
 	})
 	codeUint(c, &report.Activity)
 	c.require(report.Activity <= model.ActivityCommitting, "a known activity")
-	codeOptional(c, &report.Phases, func(c *coder, times *model.PhaseTimes) {
-		for phase := range times {
-			codeUint(c, &times[phase])
-		}
-	})
+	codeOptional(c, &report.Phases, codePhaseTimes)
 	codeDevice(c, &report.Worker)
+}
+
+func codePhaseTimes(c *coder, times *model.PhaseTimes) {
+	for phase := range times {
+		codeUint(c, &times[phase])
+	}
 }

@@ -40,6 +40,8 @@ type Node struct {
 	Address       string
 	DataDirectory string
 	LogPath       string
+	// IsAttached starts the node as an attached device, which is no contact and no member.
+	IsAttached bool
 	// ExtraArguments follow Config.NodeArguments at each later start of this node.
 	ExtraArguments []string
 
@@ -202,6 +204,9 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	for _, address := range slices.Concat(c.config.Peers, c.pickContacts(node)) {
 		arguments = append(arguments, "--peer", address)
 	}
+	if node.IsAttached {
+		arguments = append(arguments, "--role", "attached")
+	}
 	return slices.Concat(arguments, c.config.NodeArguments, node.ExtraArguments)
 }
 
@@ -223,7 +228,7 @@ func (c *Cluster) pickContacts(node *Node) []string {
 	for _, other := range candidates {
 		process := other.process.Load()
 		switch {
-		case process == nil || c.partition.IsMinority(other) != c.partition.IsMinority(node):
+		case process == nil || other.IsAttached || c.partition.IsMinority(other) != c.partition.IsMinority(node):
 		case process.isReady.Load():
 			ready = append(ready, other.Address)
 		default:

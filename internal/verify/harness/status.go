@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,10 +98,11 @@ func (c *Cluster) WaitForStatuses(ctx context.Context, timeout time.Duration, co
 // exactly as many members as there are running nodes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	runningCount := len(c.ListRunningNodes())
+	memberCount := len(slices.DeleteFunc(c.ListRunningNodes(), func(node *Node) bool { return node.IsAttached }))
 	err := c.WaitForStatuses(ctx, c.GetReadyTimeout(), func(node *Node, status *client.Status) bool {
 		process := node.process.Load()
 		return process != nil && process.isReady.Load() && status.Ready && status.HasMajority && status.BlockedShards == 0 &&
-			(status.MemberCount == runningCount || c.config.InviteFile != "")
+			(status.MemberCount == memberCount || c.config.InviteFile != "")
 	})
 	if err != nil {
 		return fmt.Errorf("wait for %d nodes to be ready: %w", runningCount, err)

@@ -130,8 +130,16 @@ func (d *Device) ListPage(ctx context.Context, filter model.ListFilter, from mod
 
 // GetStatus returns the device's ID, and whether it is connected.
 func (d *Device) GetStatus() node.Status {
-	return node.Status{Status: model.Status{Device: d.ID, IsMember: true, HasMajority: !d.isCutOff()}, HasDiskSpace: true}
+	status := model.Status{Device: d.ID, IsMember: true, HasMajority: !d.isCutOff()}
+	for _, member := range d.GetView().Members {
+		if !member.IsAbsent() {
+			status.MemberCount++
+		}
+	}
+	return node.Status{Status: status, HasDiskSpace: true}
 }
+
+func (d *Device) ReadView(context.Context) (node.View, error) { return d.GetView(), nil }
 
 // GetView lists the devices that are cut off as absent.
 func (d *Device) GetView() node.View {

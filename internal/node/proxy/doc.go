@@ -1,0 +1,21 @@
+// Package proxy carries the requests of an attached device to one member, its proxy, and moves them to another.
+//
+// Requests and responses are opaque here. Each request must be safe to repeat, at any member, because a call that
+// loses its proxy starts again at the next. So a proxy keeps nothing for a device between calls, and no view lists one.
+//
+// # Frames
+//
+// A frame is its kind (1 byte), the ID of its call (8) and a body. The device sends first, and the member only answers.
+//
+//	ping      → pong       the keepalive, and the probe of a search
+//	request   → response   or busy, if the member has too many calls
+//	poll      → pending    or response, if that was lost; or unknown, and the device repeats the request
+//	hold      → pending    the device has the response, and still fetches a blob that it names
+//	release                ends the call; without it, the call expires
+//
+// # Moving
+//
+// A call that hears nothing from its proxy for silenceTimeout starts a search. So does an unanswered keepalive, and a
+// proxy that lacks a majority or disk space. A search pings the contacts a few at a time, the preferred ones first, and
+// takes the first member that can serve, which among those is the one with the shortest round trip.
+package proxy

@@ -1,0 +1,244 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// testMember answers a request with its own address, after the duration that the request names.
+type testMember struct {
+	peer                      *model.Peer
+	server                    *Server
+	isDead, lacksMajority     atomic.Bool
+	requestCount, activeCount atomic.Int32
+}
+
+func (m *testMember) HandlePing(context.Context, *model.Peer, *wire.ProxyPing) *wire.ProxyPong {
+	return &wire.ProxyPong{IsMember: true, HasMajority: !m.lacksMajority.Load(), HasDiskSpace: true, IsNear: true}
+}
+
+func (m *testMember) HandleRequest(ctx context.Context, _ *model.Peer, request []byte) []byte {
+	m.requestCount.Add(1)
+	m.activeCount.Add(1)
+	context.AfterFunc(ctx, func() { m.activeCount.Add(-1) })
+	duration, _ := time.ParseDuration(string(request))
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return []byte(m.peer.Address)
+}
+
+// testMesh runs on the fake clock of synctest.
+type testMesh struct {
+	client    *Client
+	members   map[string]*testMember
+	sentCount atomic.Int32 // by the device
+}
+
+func startMesh(t *testing.T, memberCount int, delay time.Duration, lossRate float64) *testMesh {
+	mesh, device := &testMesh{members: map[string]*testMember{}}, &model.Peer{Device: model.DeviceID{0xff}, Address: "device"}
+	deliver := func(member *testMember, handle func()) {
+		if !member.isDead.Load() && rand.Float64() >= lossRate {
+			time.AfterFunc(delay, handle)
+		}
+	}
+	var addresses []string
+	for index := range memberCount {
+		member := &testMember{peer: &model.Peer{Device: model.DeviceID{byte(index + 1)}, Address: fmt.Sprint("member ", index)}}
+		member.server = NewServer(func(_ *model.Peer, frame []byte) {
+			deliver(member, func() { mesh.client.HandleFrame(member.peer, frame) })
+		}, member)
+		mesh.members[member.peer.Address], addresses = member, append(addresses, member.peer.Address)
+		t.Cleanup(func() { _ = member.server.Close() })
+	}
+	mesh.client = NewClient(Config{
+		Link: func(to *model.Peer, frame []byte) {
+			mesh.sentCount.Add(1)
+			member := mesh.members[to.Address]
+			deliver(member, func() { member.server.HandleFrame(device, frame) })
+		},
+		MakePing: func() wire.ProxyPing { return wire.ProxyPing{} }, ListContacts: func() []string { return addresses },
+		OnPong: func(*model.Peer, *wire.ProxyPong) {}, OnSearch: func(bool) {},
+	})
+	go mesh.client.Run(t.Context())
+	return mesh
+}
+
+// call returns the member that has answered. A member without a majority is unfit.
+func (m *testMesh) call(ctx context.Context, duration time.Duration) (member *testMember, err error) {
+	err = m.client.Call(ctx, func() []byte { return []byte(duration.String()) }, func(_ context.Context, _ *model.Peer, response []byte) error {
+		if member = m.members[string(response)]; member.lacksMajority.Load() {
+			return ErrUnfit
+		}
+		return nil
+	})
+	return member, err
+}
+
+func (m *testMesh) requireCall(t *testing.T, duration, timeout time.Duration) *testMember {
+	t.Helper()
+	start := time.Now()
+	member, err := m.call(t.Context(), duration)
+	if err != nil || time.Since(start) > timeout {
+		t.Fatalf("the call returned %v after %v; expected success within %v", err, time.Since(start), timeout)
+	}
+	return member
+}
+
+func TestCallMovesWithinThreeSecondsOfASilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 16, 25*time.Millisecond, 0)
+		for range 6 {
+			mesh.requireCall(t, 0, 3*time.Second).isDead.Store(true)
+		}
+		// The proxy now dies in the middle of a long wait.
+		proxy := mesh.requireCall(t, 0, 3*time.Second)
+		time.AfterFunc(time.Minute, func() { proxy.isDead.Store(true) })
+		if mesh.requireCall(t, 2*time.Minute, 3*time.Minute+3*time.Second) == proxy {
+			t.Error("a dead proxy has answered")
+		}
+	})
+}
+
+func TestCallsSurviveLossAndASatelliteLinkWithoutRepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 1, 300*time.Millisecond, 0.1)
+		var calls sync.WaitGroup
+		for waitTime := time.Now(); time.Since(waitTime) < time.Minute; time.Sleep(time.Second) {
+			if proxy, _ := mesh.client.GetProxy(); proxy != nil {
+				break
+			}
+		}
+		const callCount = 200
+		for range callCount {
+			calls.Go(func() {
+				if _, err := mesh.call(t.Context(), rand.N(time.Second)); err != nil {
+					t.Errorf("a call returned %v; expected success", err)
+				}
+			})
+		}
+		calls.Wait()
+		time.Sleep(2 * callLifetime)
+		member := mesh.members["member 0"]
+		if count := member.requestCount.Load(); count < callCount || count > callCount*11/10 || member.activeCount.Load() != 0 {
+			t.Errorf("the member has run %d requests and keeps %d; expected about %d and 0", count, member.activeCount.Load(), callCount)
+		}
+	})
+}
+
+func TestCallLeavesAProxyWithoutAMajorityOnlyForABetterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 8, 25*time.Millisecond, 0)
+		mesh.requireCall(t, 0, time.Second).lacksMajority.Store(true)
+		time.Sleep(minCheckInterval)
+		mesh.requireCall(t, 0, time.Second)
+		for _, member := range mesh.members {
+			member.lacksMajority.Store(true)
+			member.requestCount.Store(0)
+		}
+		time.Sleep(minCheckInterval)
+		member, err := mesh.call(t.Context(), 0)
+		var requestCount int32
+		for _, member := range mesh.members {
+			requestCount += member.requestCount.Load()
+		}
+		if !errors.Is(err, ErrUnfit) || member == nil || requestCount != 1 {
+			t.Errorf("the call returned %v after %d requests; expected the refusal of the first", err, requestCount)
+		}
+	})
+}
+
+func TestCutOffDeviceFailsQuicklyAndReturnsByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 4, 25*time.Millisecond, 0)
+		mesh.requireCall(t, 0, time.Second)
+		for _, member := range mesh.members {
+			member.isDead.Store(true)
+		}
+		start := time.Now()
+		if _, err := mesh.call(t.Context(), 0); !errors.Is(err, ErrNoProxy) || time.Since(start) > 5*time.Second {
+			t.Errorf("the call returned %v after %v; expected %v within 5s", err, time.Since(start), ErrNoProxy)
+		}
+		time.Sleep(time.Hour)
+		mesh.members["member 3"].isDead.Store(false)
+		time.Sleep(maxSearchBackoff + 2*silenceTimeout)
+		if proxy, _ := mesh.client.GetProxy(); proxy == nil {
+			t.Error("the device has no proxy; expected the member that has returned")
+		}
+	})
+}
+
+func TestIdleDeviceSendsAtMostFourFramesAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 16, 25*time.Millisecond, 0)
+		mesh.requireCall(t, 0, time.Second)
+		mesh.sentCount.Store(0)
+		time.Sleep(time.Hour)
+		if count := mesh.sentCount.Load(); count == 0 || count > 4*60 {
+			t.Errorf("the device has sent %d frames in an hour; expected 1 to 240", count)
+		}
+	})
+}
+
+func TestProxyRefusesCallsBeyondItsBoundAndEndsThoseOfADeadDevice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, device := &testMember{peer: &model.Peer{}}, &model.Peer{}
+		var busyCount atomic.Int32
+		server := NewServer(func(_ *model.Peer, data []byte) {
+			if reply, _ := decodeFrame(data); reply.kind == kindBusy {
+				busyCount.Add(1)
+			}
+		}, member)
+		defer server.Close()
+		for id := range uint64(maxCallCount + 10) {
+			server.HandleFrame(device, frame{kindRequest, id, []byte("1h")}.encode())
+		}
+		server.HandleFrame(device, []byte{1, 2})
+		time.Sleep(callLifetime + time.Second)
+		if member.requestCount.Load() != maxCallCount || busyCount.Load() != 10 || member.activeCount.Load() != 0 || server.memorySize != 0 {
+			t.Errorf("the member has run %d requests, refused %d, and keeps %d of %d bytes; expected %d, 10 and none",
+				member.requestCount.Load(), busyCount.Load(), member.activeCount.Load(), server.memorySize, maxCallCount)
+		}
+	})
+}
+
+func TestReferralsSpreadARegionOverTheMembersOfEachSite(t *testing.T) {
+	const siteCount, memberCount, deviceCount = 100, 4000, 1600
+	makeDevice := func(site, host int) *model.Member {
+		device := &model.Member{Peer: model.Peer{Address: fmt.Sprintf("10.0.%d.%d:7420", site, host)}}
+		for index := range device.Device {
+			device.Device[index] = byte(rand.Uint32())
+		}
+		return device
+	}
+	var members []*model.Member
+	for index := range memberCount {
+		members = append(members, makeDevice(index%siteCount, index/siteCount))
+	}
+	members[0].AbsentSince = 1
+	counts := map[string]int{}
+	for range deviceCount {
+		addresses, nearCount := SelectReferrals(members, makeDevice(0, 200))
+		if len(addresses) != maxReferrals || nearCount != maxNearReferrals || addresses[0][:7] != "10.0.0." || slices.Contains(addresses, members[0].Address) {
+			t.Fatalf("the referrals are %v, of which %d are near; expected 16 present members, the first 8 in 10.0.0.0/24", addresses, nearCount)
+		}
+		counts[addresses[0]]++
+	}
+	for address, count := range counts {
+		if mean := deviceCount / (memberCount/siteCount - 1); count > 2*mean {
+			t.Errorf("%d devices prefer %s; expected about %d", count, address, mean)
+		}
+	}
+}

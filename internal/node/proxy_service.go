@@ -1,0 +1,196 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/proxy"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// maxInlineResponseSize holds any answer. A larger response travels as a blob, which has congestion control.
+const maxInlineResponseSize = 48 << 10
+
+// proxyService makes the requests of attached devices as this member's own, under the same limits.
+type proxyService struct{ *driver }
+
+func (d *driver) startProxyService() {
+	server := proxy.NewServer(d.sendProxyFrame, proxyService{d})
+	d.setProxyHandler(server.HandleFrame)
+	d.goroutines.Go(func() {
+		<-d.context.Done()
+		_ = server.Close() // It never fails.
+	})
+}
+
+func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wire.ProxyPing) *wire.ProxyPong {
+	status, err := tryCall(ctx, s.driver, 0, func(done func(model.Status)) { done(s.core.GetStatus()) })
+	if err != nil {
+		return nil
+	}
+	view := s.view.Load()
+	if view == nil {
+		return &wire.ProxyPong{}
+	}
+	pong := &wire.ProxyPong{
+		IsMember: !status.HasLeft, HasQuorum: status.HasQuorum, HasMajority: status.IsMember && status.HasMajority, HasDiskSpace: s.disk.getFreeSize() > 0,
+		Epoch: status.Epoch, MemberCount: uint32(status.MemberCount), AbsentCount: uint32(status.AbsentCount), FieldSize: uint32(status.FieldSize),
+		HasWorkers: view.Policy.HasUsableWorker(view.Members),
+	}
+	policy := view.Policy
+	policy.RetainedKeys, policy.RetainedDevices, policy.Certificates = nil, nil, nil
+	digest := sha256.Sum256(wire.AttachedPolicyFormat.Append(nil, &policy))
+	if pong.PolicyDigest = binary.BigEndian.Uint64(digest[:]); pong.PolicyDigest != ping.PolicyDigest && pong.HasMajority {
+		pong.Policy = &policy
+	}
+	device := &model.Member{Peer: *from, Site: ping.Site}
+	if self := view.FindPresentMember(s.device.ID); self != nil {
+		// Camps behind NATs may share a subnet, so only the members' site tells which of them is the device's.
+		if pong.IsNear = proxy.IsNear(self, device); pong.IsNear {
+			device.Site = self.Site
+		}
+	}
+	if ping.RequestsReferrals {
+		referrals, nearCount := proxy.SelectReferrals(view.Members, device)
+		pong.Referrals, pong.NearCount = referrals, uint32(nearCount)
+	}
+	return pong
+}
+
+func (s proxyService) HandleRequest(ctx context.Context, from *model.Peer, encoded []byte) []byte {
+	response := &wire.ProxyResponse{}
+	request, err := wire.ProxyRequestFormat.Decode(encoded)
+	if err == nil {
+		s.node.counters.proxiedRequests.Add(1)
+		err = s.runRequest(ctx, from, request, response)
+	}
+	encoded = wire.ProxyResponseFormat.Append(nil, response)
+	if err == nil && len(encoded) > maxInlineResponseSize {
+		ref := model.MakeBlobRef(encoded)
+		context.AfterFunc(ctx, s.blobs.Pin(ref))
+		_, err = s.storeBlob(AllowDiskReserve(ctx), bytes.NewReader(encoded), int64(ref.Size), blob.MaxSize)
+		encoded = wire.ProxyResponseFormat.Append(nil, &wire.ProxyResponse{Blob: &ref})
+	}
+	if err == nil {
+		return encoded
+	}
+	failure := max(1, slices.IndexFunc(proxyFailures, func(kind error) bool { return errors.Is(err, kind) }))
+	return wire.ProxyResponseFormat.Append(nil, &wire.ProxyResponse{Failure: uint8(failure), FailureText: err.Error()})
+}
+
+func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request *wire.ProxyRequest, response *wire.ProxyResponse) (err error) {
+	if request.BypassesLoadLimits {
+		ctx = BypassLoadLimits(ctx)
+	}
+	if request.AllowsDiskReserve {
+		ctx = AllowDiskReserve(ctx)
+	}
+	n, wait := s.node, time.Duration(request.WaitMillis)*time.Millisecond
+	// The driver of this service may not be the node's yet, or any more.
+	if n.driver.Load() != s.driver || s.view.Load() == nil {
+		return ErrClosed
+	}
+	switch request.Operation {
+	case wire.ProxySubmit:
+		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, &request.Job, wait))
+	case wire.ProxyRead:
+		response.Answer, err = takeAddress(n.Get(ctx, request.Job.ID, wait))
+	case wire.ProxyDescribe:
+		response.Description, err = takeAddress(n.Describe(ctx, request.Job.ID))
+	case wire.ProxyFetchOutput:
+		err = s.storeOutput(ctx, &request.Answer)
+	case wire.ProxyListPage:
+		response.Page, err = takeAddress(n.ListPage(ctx, request.Filter, request.From))
+	case wire.ProxyUpdateCatalog:
+		var catalog model.Catalog
+		catalog, response.Cause, err = n.UpdateCatalog(ctx, request.Change)
+		if hashCatalog(catalog) != request.CatalogDigest {
+			response.Catalog = &catalog
+		}
+	case wire.ProxyQueryMembers:
+		response.QueryResult, err = takeAddress(n.QueryMembers(ctx, request.Query))
+	case wire.ProxyReadView:
+		if !n.GetStatus().HasMajority { // The device first looks for a member with a current view.
+			response.Cause = model.CauseNoMajority
+		}
+		view := s.view.Load()
+		response.View = &wire.ProxyView{Epoch: view.Epoch, GroupSize: uint32(view.GroupSize), Members: view.Members, Missing: view.Missing, Policy: view.Policy}
+	case wire.ProxyOperationCount:
+	}
+	return err
+}
+
+func takeAddress[Result any](result Result, err error) (*Result, error) { return &result, err }
+
+// submitForDevice first copies the job's blobs, so that no receipt depends on the attached device.
+func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job *model.Job, wait time.Duration) (model.Answer, error) {
+	receivedAt := time.Now()
+	parameters := job.Spec.Parameters.Decode()
+	switch input := job.Spec.Input; {
+	case parameters.Validate() != nil || parameters.Encode() != job.Spec.Parameters || job.Spec.ComputePayloadSize() > model.MaxPayloadSize:
+		return model.Answer{}, fmt.Errorf("%w: the job's parameters or payload exceed a limit", ErrTooLarge)
+	case input.IsInline() && model.MakeBlobRef(job.Input) != input || !input.IsInline() && job.Input != nil:
+		return model.Answer{}, fmt.Errorf("the job's %d bytes of input differ from its reference %s", len(job.Input), input.Digest)
+	}
+	job.Origin.Device = from.Device
+	refs := append([]model.BlobRef{job.Spec.Program}, parameters.SharedInputs...)
+	if !job.Spec.Input.IsInline() {
+		refs = append(refs, job.Spec.Input)
+	}
+	for _, ref := range refs {
+		defer s.blobs.Pin(ref)()
+	}
+	if missing := slices.DeleteFunc(refs, s.blobs.Has); len(missing) > 0 {
+		if err := s.fetchFromDevice(ctx, from, missing); err != nil {
+			return model.Answer{}, err
+		}
+	}
+	for _, ref := range parameters.SharedInputs {
+		s.blobs.MarkReusable(ref)
+	}
+	if _, err := s.findProgram(ctx, job.Spec.Program.Digest); errors.Is(err, ErrUnknownProgram) {
+		return model.Answer{}, fmt.Errorf("%w: %s does not compile", ErrInvalidModule, job.Spec.Program.Digest)
+	} else if err != nil {
+		return model.Answer{}, err
+	}
+	s.node.counters.submissions.Add(1)
+	return s.submitJob(ctx, job, wait, receivedAt)
+}
+
+func (s proxyService) fetchFromDevice(ctx context.Context, from *model.Peer, refs []model.BlobRef) error {
+	// fetchBlobs may use the reserve, which a new job must leave to those under way.
+	if !allowsDiskReserve(ctx) && s.disk.getFreeSize() <= 0 {
+		return fmt.Errorf("%w in %s", ErrDiskFull, s.node.directory.Path)
+	}
+	results := make(chan error, 1)
+	defer s.fetchBlobs(refs, []model.Peer{*from}, blob.Foreground, func(err error) { results <- err })()
+	fetchErr, err := waitForResult(ctx, s.driver, results)
+	return convertDiskError(cmp.Or(err, fetchErr))
+}
+
+// storeOutput keeps an output in the blob store until the call ends.
+func (s proxyService) storeOutput(ctx context.Context, answer *model.Answer) error {
+	if answer.Outcome == nil {
+		return fmt.Errorf("%w: the job is not committed", ErrOutputUnavailable)
+	}
+	output := answer.Outcome.OutputRef
+	context.AfterFunc(ctx, s.blobs.Pin(output))
+	reader, err := s.node.OpenOutput(ctx, answer)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if !s.blobs.Has(output) { // The disk is low, so the output is in memory.
+		_, err = s.storeBlob(AllowDiskReserve(ctx), reader, int64(output.Size), int64(output.Size))
+	}
+	return err
+}
