@@ -44,13 +44,21 @@ func mayBeCloneOf(member, listed *model.Member) bool {
 }
 
 // probeListedProcess starts the exchange of priorities with the process that the view lists for this device, if that still runs.
-func (j *joiner) probeListedProcess() {
+// It reports whether the answer may still be under way. A request to join would outlive this process if it loses,
+// and could then displace the winner, which needs an invite to return.
+func (j *joiner) probeListedProcess() (awaitsAnswer bool) {
 	if j.env.View == nil {
-		return
+		return false
 	}
-	if _, listed := j.env.View.FindMember(j.env.Self.Device); mayBeCloneOf(j.env.Self, listed) {
-		j.env.Send(&model.Peer{Address: listed.Address}, &wire.ViewRequest{})
+	_, listed := j.env.View.FindMember(j.env.Self.Device)
+	if !mayBeCloneOf(j.env.Self, listed) {
+		return false
 	}
+	if j.probedAddress != listed.Address {
+		j.probedAddress, j.probedAt = listed.Address, j.env.Now()
+	}
+	j.env.Send(&model.Peer{Address: listed.Address}, &wire.ViewRequest{})
+	return j.env.Now() < j.probedAt+j.env.Tuning.HeartbeatInterval
 }
 
 // handleCloneMessage answers another process with this device's ID. Only an address can name that process.

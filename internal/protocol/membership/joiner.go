@@ -52,6 +52,9 @@ type joiner struct {
 	joinCount   int           // requests since this device was last a member
 	pollTimer   machine.Timer
 	startedAt   time.Duration
+	// probedAddress is the last address at which the view listed another process of this device, since probedAt.
+	probedAddress string
+	probedAt      time.Duration
 
 	stalledCount int // answered polls since the last installed view
 	skipCount    int // polls to omit before the next one
@@ -277,8 +280,11 @@ func (j *joiner) poll() {
 		fanOut = 2 // This device has probably been evicted, and half of its view may not know either.
 	}
 	var message wire.Message = &wire.ViewRequest{}
+	awaitsListedProcess := j.probeListedProcess()
 	if !j.isListedCorrectly() {
 		interval, fanOut = j.getJoinInterval(), pollFanOut
+	}
+	if !j.isListedCorrectly() && !awaitsListedProcess {
 		j.joinCount++
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation(), Unmerged: j.catalog.SelectUnmergedEntries()}
 		if j.staysOutOfGroups() {
@@ -292,7 +298,6 @@ func (j *joiner) poll() {
 		}
 	}
 	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
-	j.probeListedProcess()
 	isForwarded := j.isForwarded
 	j.isForwarded = false
 	if isForwarded && j.joinCount%widePollPeriod != 0 {
