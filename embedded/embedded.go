@@ -140,6 +140,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
+	device.AcceptStreams()
 	apiClient, err := client.Open(config.DataDirectory)
 	if err != nil {
 		return nil, errors.Join(err, server.Close(), device.Close())

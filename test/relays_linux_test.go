@@ -149,6 +149,27 @@ func TestCampsWithOneForwardedPortEachFormOneMesh(t *testing.T) {
 	requireLargeJobs(t, devices[1], devices[3])
 }
 
+func TestCampWithoutUDPUsesTCPUntilUDPPasses(t *testing.T) {
+	network := newFieldNetwork(t)
+	devices := network.startMesh(2)
+	c := network.addCamp("192.168.1", "192.0.2.201", "")
+	c.router.loadRuleset(t, c.ruleset+"table ip block {\nchain forward {\ntype filter hook forward priority -1; ip protocol udp drop;\n}\n}\n")
+	devices = append(devices, c.startDevice("--peer", "192.0.2.1:7420"), c.startDevice())
+	waitForMesh(t, "the start", devices)
+	requireLargeJobs(t, devices[2], devices[0])
+	devices[3].waitForProblem("udp_blocked", client.SeverityWarning)
+	killProcess(devices[0].process) // Its address is the only --peer.
+	waitForMesh(t, "the end of the contact", devices[1:])
+
+	c.router.loadRuleset(t, c.ruleset)
+	waitUntil(t, "the camp uses UDP", func() bool {
+		return !slices.ContainsFunc(devices[2:], func(d *fieldDevice) bool {
+			return slices.ContainsFunc(d.getStatus().Problems, func(problem client.Problem) bool { return problem.Code == "udp_blocked" })
+		})
+	})
+	waitForMesh(t, "the repair", devices[1:])
+}
+
 func TestIsolatedClientsWorkThroughAWiredDevice(t *testing.T) {
 	network := newFieldNetwork(t)
 	devices := network.startMesh(1)

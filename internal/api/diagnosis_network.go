@@ -40,6 +40,13 @@ func diagnoseRelays(report *routing.Report, view node.View) (problems []client.P
 			Remedy: "run a second node beside that relay, on the same networks",
 		})
 	}
+	if report.IsUDPBlocked {
+		problems = append(problems, client.Problem{
+			Code: "udp_blocked", Severity: client.SeverityWarning,
+			Cause:  "UDP does not pass, so this device reaches its relays over TCP, which is slower under loss",
+			Remedy: "let the router pass outgoing UDP and its replies",
+		})
+	}
 	if report.LacksOpenDevice {
 		problems = append(problems, client.Problem{
 			Code: "no_reachable_device", Severity: client.SeverityWarning,

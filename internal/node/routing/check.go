@@ -128,7 +128,8 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 	if peer := r.findPeer(p, now); peer != nil {
 		r.sendProbes(p, peer, now)
 		// A dormant router waits for one probe, because most checks end with it.
-		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) {
+		// Without UDP the fault is this device's, and a notice would close the peer.
+		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) && (!r.isUDPBlocked || r.isInOwnSite(p.id)) {
 			r.sendNotice(p, now)
 		}
 	}
@@ -149,6 +150,9 @@ func (r *Router) failCheck(p *path, now time.Duration) {
 	}
 	p.failureCount++
 	r.setFailed(p, true, now)
+	if r.isActive {
+		r.considerStream(p, now)
+	}
 }
 
 func (r *Router) setFailed(p *path, isFailed bool, now time.Duration) {

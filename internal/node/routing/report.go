@@ -14,6 +14,8 @@ const maxCheckedLinkCount = 16
 // Report describes the position of this device in the overlay. It is zero while the router is dormant.
 type Report struct {
 	IsGateway bool
+	// IsUDPBlocked means that this device uses a stream.
+	IsUDPBlocked bool
 	// IsClosed means that some members cannot contact this device first.
 	IsClosed bool
 	// PublicAddress is valid behind a NAT.
@@ -30,7 +32,10 @@ func (r *Router) GetReport(now time.Duration) Report {
 	if !r.isActive {
 		return Report{}
 	}
-	report := Report{IsGateway: r.role == roleGateway, IsClosed: r.IsClosed(now), PublicAddress: r.publicAddress, LacksOpenDevice: r.lacksOpenDevice()}
+	report := Report{
+		IsGateway: r.role == roleGateway, IsUDPBlocked: r.isUDPBlocked, IsClosed: r.IsClosed(now),
+		PublicAddress: r.publicAddress, LacksOpenDevice: r.lacksOpenDevice(),
+	}
 	report.SoleRelay, report.DependentCount = r.findSoleRelay(now)
 	return report
 }

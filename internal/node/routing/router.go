@@ -37,6 +37,8 @@ type Host interface {
 	SendMessage(to *model.Peer, message []byte, usesSecondPort bool)
 	// OpenSecondPort returns a UDP port that no other device of the site is likely to have, or 0.
 	OpenSecondPort() uint16
+	// OpenStream tries to reach address without UDP. If that succeeds, the driver calls SetUDPBlocked and RecordData.
+	OpenStream(address string)
 	// SetSite passes on the detected value of model.Member.Site. It must not call the Router.
 	SetSite(site uint32)
 	// ReportClone says that the view lists another running process with this device's ID, so this one needs a new ID.
@@ -79,6 +81,7 @@ type Router struct {
 	hasClosedDevice  bool // this one, or one in the table
 	provisionalUntil time.Duration
 	closedUntil      time.Duration
+	isUDPBlocked     bool
 
 	nextTickAt, deadline time.Duration
 	buffer               []byte
@@ -189,13 +192,22 @@ func (r *Router) runTick(now time.Duration) {
 
 // IsClosed reports whether some members cannot contact this device first.
 func (r *Router) IsClosed(now time.Duration) bool {
-	return r.publicAddress.IsValid() && !r.isForwarded || now < r.closedUntil
+	return r.publicAddress.IsValid() && !r.isForwarded || now < r.closedUntil || r.isUDPBlocked
 }
 
 // MarkClosed reports that a member cannot reach the advertised address of this device.
 func (r *Router) MarkClosed(now time.Duration) {
 	r.closedUntil = now + closedTime
 	r.announceClosure(now)
+}
+
+// SetUDPBlocked sets whether this device reaches some peer only over a stream. It then expects that of all other sites.
+func (r *Router) SetUDPBlocked(isBlocked bool, now time.Duration) {
+	r.isUDPBlocked = isBlocked
+	if isBlocked {
+		r.announceClosure(now)
+		r.explorer.resetBackoff()
+	}
 }
 
 func (r *Router) announceClosure(now time.Duration) {

@@ -28,6 +28,8 @@ func (*recorder) SetSite(uint32) {}
 
 func (*recorder) ReportClone() {}
 
+func (*recorder) OpenStream(string) {}
+
 func makeMember(id byte) *model.Member {
 	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, id}), 7420)
 	return &model.Member{Peer: model.Peer{Device: model.DeviceID{id}, Incarnation: 1, Address: address.String()}}

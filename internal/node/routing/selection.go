@@ -115,14 +115,14 @@ func (r *Router) findHop(p *path, previous NodeID, now time.Duration) (hop *path
 	return hop, shortcut
 }
 
-// isLeftToGateways reports whether p joins two sites and ends at a leaf behind a NAT. Such a path remains from
-// the leaf's start, and traffic would keep it in the NAT's table forever.
+// isLeftToGateways reports whether p joins two sites and ends at a leaf of a closed one. Such a path remains from
+// the leaf's start, and traffic would keep its mapping or stream open forever.
 func (r *Router) isLeftToGateways(p *path) bool {
 	if p.link != nil {
 		return false
 	}
 	site, isKnown := r.findSite(p.id)
-	return isKnown && site != r.site && (r.role == roleLeaf && r.publicAddress.IsValid() || r.table.find(p.id) == nil && r.isBehindNAT(site))
+	return isKnown && site != r.site && (r.role == roleLeaf && r.isSiteClosed(r.site) || r.table.find(p.id) == nil && r.isSiteClosed(site))
 }
 
 // isPresumedReachable reports whether a first datagram for p should go to its listed address.
@@ -142,6 +142,9 @@ func (r *Router) isPresumedReachable(p *path) bool {
 // isOpenToOtherSites doubts a device of a closed site that nobody has tried yet, unless its port is forwarded.
 func (r *Router) isOpenToOtherSites(id NodeID, site model.SiteID) bool {
 	subject := r.table.find(id)
+	if r.isUDPBlocked {
+		return false
+	}
 	if subject != nil && (subject.isClosed || subject.publicAddress.IsValid()) {
 		return !subject.isClosed
 	}

@@ -23,6 +23,8 @@ const (
 	sampledCount  = 32
 	// Explorations are a tick apart, doubling up to maxExplorationDoublings times while nothing changes.
 	maxExplorationDoublings = 4
+	// maxStreamRetryInterval bounds the backoff of a candidate for a stream, because the driver may skip a dial.
+	maxStreamRetryInterval = 4 * time.Second
 )
 
 type explorer struct {
@@ -120,6 +122,17 @@ func (r *Router) isUplinkRedundant(p *path, counts uplinkCounts) bool {
 		return (subject == nil || subject.role != roleGateway) && !isSpare
 	}
 	return r.isAttached
+}
+
+// considerStream follows a failed check. A stream is worth a try to an open member of another site that should be
+// an uplink, if UDP is known to be blocked or reaches no such device.
+func (r *Router) considerStream(p *path, now time.Duration) {
+	member, counts := findMember(r.members, p.id), r.countUplinks()
+	if member != nil && !r.isAttached && (r.isUDPBlocked || counts.open == 0) && r.isOpen(p.id) && !r.isInOwnSite(p.id) &&
+		(p.link != nil && p.link.isUplink || p.link == nil && r.isUplinkUseful(p.id, counts)) {
+		r.host.OpenStream(member.Address)
+		p.nextCheckAt = min(p.nextCheckAt, now+maxStreamRetryInterval)
+	}
 }
 
 // explore probes candidates for uplinks. handleReply adds those that answer.

@@ -122,6 +122,11 @@ type counters struct {
 
 func (c *counters) countDrop(cause dropCause) { c.drops[cause].Add(1) }
 
+func (c *counters) countSent(p *packet) {
+	c.datagramsSent[p.content].Add(1)
+	c.bytesSent[p.content].Add(uint64(p.size))
+}
+
 // GetCounters returns a snapshot of the counters.
 func (t *Transport) GetCounters() Counters {
 	drops := make(map[string]uint64, dropCauseCount)

@@ -57,6 +57,9 @@
 // own; relay_share.go divides a backlogged uplink. A hop adds about 43 bytes. Fragments, and messages of up
 // to 1,157 bytes, still fit one datagram, and anything larger travels in pieces.
 //
+// A contact that answers no hello is also dialed over TCP, and so is a relay that the router asks for.
+// streams.go uses such a stream only while UDP to that address stays silent.
+//
 // # Refusals
 //
 // The transport verifies a certificate, and then asks Config.Gatekeeper, to which it passes the opaque

@@ -33,17 +33,25 @@ func (c class) isBulk() bool { return c >= classRepair }
 type route struct {
 	remote netip.AddrPort
 	// local is the address at which the peer reached a wildcard socket. If it is invalid, the system chooses the source.
-	local netip.Addr
-	// isSecondPort selects link.secondSocket.
-	isSecondPort bool
+	local   netip.Addr
+	carrier carrier
 }
+
+// carrier is what a direct datagram travels on.
+type carrier uint8
+
+const (
+	carrierFirstPort carrier = iota
+	carrierSecondPort
+	carrierStream
+)
 
 // packet is a pooled outgoing datagram.
 type packet struct {
-	next         *packet
-	destination  netip.AddrPort
-	source       netip.Addr // see route.local
-	isSecondPort bool
+	next        *packet
+	destination netip.AddrPort
+	source      netip.Addr // see route.local
+	carrier     carrier
 	// backlog, if set, counts this packet until it has left the rate queue.
 	backlog *atomic.Int32
 	due     time.Duration // when the link emulator sends it
@@ -62,11 +70,11 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
 	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
-	p.isSecondPort, p.content, p.flow, p.isRedundant = path.isSecondPort, contentMessages, 0, false
+	p.carrier, p.content, p.flow, p.isRedundant = path.carrier, contentMessages, 0, false
 	return p
 }
 
-func (p *packet) getRoute() route { return route{p.destination, p.source, p.isSecondPort} }
+func (p *packet) getRoute() route { return route{p.destination, p.source, p.carrier} }
 
 func (p *packet) leaveBacklog() {
 	if p.backlog != nil {

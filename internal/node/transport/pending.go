@@ -75,6 +75,9 @@ func (t *Transport) queueBehindHandshake(to *model.Peer, channel Channel, payloa
 
 func (t *Transport) attemptHandshake(handshake *pendingHandshake, now time.Duration) {
 	t.sendHellos(&handshake.target, handshake.id, netip.AddrPort{}, now)
+	if handshake.attemptCount >= dialAttemptCount && handshake.target.Device == (model.DeviceID{}) {
+		t.dialStream(t.resolver.resolve(handshake.target.Address, now))
+	}
 	handshake.retryAt = now + helloTimeout<<handshake.attemptCount
 	handshake.attemptCount++
 	t.timer.schedule(now, handshake.retryAt)
@@ -97,7 +100,7 @@ func (t *Transport) sendHellos(to *model.Peer, handshakeID uint64, excluded neti
 	}
 	for index, address := range addresses {
 		if index > 0 && address.IsValid() && !slices.Contains(addresses[:index], address) {
-			t.sendHandshake(route{remote: address}, t.issueChallenge(handshakeID, now), nil, challenge{})
+			t.sendHandshake(t.makeDirectRoute(address), t.issueChallenge(handshakeID, now), nil, challenge{})
 		}
 	}
 }

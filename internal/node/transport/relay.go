@@ -148,9 +148,11 @@ func (t *Transport) findHopSession(to *model.Peer, usesSecondPort bool, now time
 		s.lastUsedAt, path = now, s.getDirectRoute()
 	}
 	if s == nil || s.directPeer == nil || s.directPeer.Address != to.Address {
-		path = route{remote: t.resolver.resolve(to.Address, now)}
+		path = t.makeDirectRoute(t.resolver.resolve(to.Address, now))
 	}
-	path.isSecondPort = path.isSecondPort || usesSecondPort
+	if usesSecondPort {
+		path.carrier = carrierSecondPort
+	}
 	if !path.remote.IsValid() || path.isRelayed() {
 		return nil, route{}
 	}

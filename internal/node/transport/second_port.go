@@ -14,7 +14,7 @@ func (h routerHost) OpenSecondPort() uint16 {
 		t.receiver.Go(func() {
 			socket.receiveUntilClosed(func(datagrams []datagram) {
 				for index := range datagrams {
-					datagrams[index].route.isSecondPort = true
+					datagrams[index].route.carrier = carrierSecondPort
 				}
 				t.handleDatagrams(datagrams)
 			})

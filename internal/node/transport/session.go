@@ -61,7 +61,7 @@ type session struct {
 	directSequence uint64
 	// localAddress is the destination of that datagram. A stateful firewall accepts replies from no other address.
 	localAddress netip.Addr
-	isSecondPort bool
+	carrier      carrier
 	isSplitting  bool // as that datagram asked
 
 	// peer is the sender of the latest datagram: directPeer, or relayedPeer as of relayedPeerEpoch.
@@ -102,7 +102,7 @@ func (s *session) isDropped() bool { return s.aead == nil }
 
 func (s *session) hasReceivedData() bool { return s.nextEpoch > 0 }
 
-func (s *session) getDirectRoute() route { return route{s.address, s.localAddress, s.isSecondPort} }
+func (s *session) getDirectRoute() route { return route{s.address, s.localAddress, s.carrier} }
 
 func (s *session) getRoute() route {
 	if s.isRelayed {
@@ -120,8 +120,9 @@ func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now t
 		s.peer = t.getRelayedPeer(s)
 		return
 	}
+	t.recordCarrier(path)
 	if s.directPeer == nil || sequence > s.directSequence {
-		s.directSequence, s.localAddress, s.isSecondPort = sequence, path.local, path.isSecondPort
+		s.directSequence, s.localAddress, s.carrier = sequence, path.local, path.carrier
 		if s.directPeer == nil || path.remote != s.address {
 			s.address = path.remote
 			s.directPeer = &model.Peer{Device: s.device.id, Key: s.device.key, Incarnation: s.incarnation, Address: path.remote.String()}

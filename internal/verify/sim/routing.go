@@ -108,6 +108,9 @@ func (d *pathDriver) SetSite(site uint32) {
 	d.scheduleCallback(0, func() { d.core.SetSite(site) })
 }
 
+// OpenStream implements routing.Host. No simulated network blocks only UDP, so a stream would fail too.
+func (*pathDriver) OpenStream(string) {}
+
 // ReportClone implements routing.Host.
 func (d *pathDriver) ReportClone() { d.OnDeviceCloned() }
 
