@@ -35,7 +35,7 @@ All 1,055 distinct inputs of the old tests, apart from their UTF-16 copies, with
 | Refused | An error | 211 |
 | Refused | Counted, rightly: 7 headers without rows, a second `Camp:` heading, 1,000 total rows | 9 |
 
-These inputs were written to probe word lists, so they overstate the questions. The tests now search the answers for each input that counted, and require its old totals. An independent generator of 2,000 sheets with 40 kinds of trap went from 211 wrong totals to 52, with none new. Those that remain are a lone negative quantity, and an unlisted warning inside an item's name, which has its own total.
+These inputs were written to probe word lists, so they overstate the questions. Each input that counted still gives its old totals, with the answers in `testdata/questions.tsv`, which also pins each question. An independent generator of 2,000 sheets with 40 kinds of trap went from 211 wrong totals to 45, with none new. Those that remain are a lone negative quantity, and an unlisted warning inside an item's name, which has its own total.
 
 Public files, with model-chosen answers:
 
@@ -51,8 +51,8 @@ Public files, with model-chosen answers:
 
 | | Old | New |
 | --- | --- | --- |
-| Lines without the file readers and tests | 5,069 | 4,632, with shorter lines |
-| Module | 4,209,327 bytes | 4,172,578 |
+| Lines without the file readers and tests | 5,069 | 4,667, with shorter lines |
+| Module | 4,209,327 bytes | 4,178,260 |
 | 40 rows | 3.0 to 3.3 ms | 3.0 to 3.7 ms |
 | 1,000 rows of stock | 26.1 to 26.3 ms | 12.6 to 17.9 ms |
 | 1,000 deliveries with waybills and remarks | 23.4 to 27.6 ms | 16.2 to 23.3 ms |
@@ -67,3 +67,4 @@ Each is the median CPU time in the sandbox, in three alternating series on a mac
 - So does a list of about 70 warnings, for names of sites and areas. Applied to every word of an item, it asked about "Wet wipes" and "Whole milk".
 - The first module was 33 KB larger than the old one. Two instances of `slices.Sort` took 32 KB, and inlined helpers 70 KB.
 - The peak memory with 20,000 sites reached 15.5 of 16 MiB. Smaller entries for the areas did not help. Folding a name without an allocation, with smaller terms, brought it back to the old 14.5.
+- My tests first searched for any answers that gave the old totals, and took any question for a refusal. That hid a fault: with "leave out expired rows" stored, the title `Next count: 1 July 2027` dropped goods that expire in June. A date that may only raise a question had come to exclude rows. An independent test found it, and that a skipped heading reached into the next site.

@@ -2,8 +2,6 @@ package main
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +34,7 @@ func expectRefusal(t *testing.T, input []byte, message string, arguments ...stri
 	}
 }
 
-// expectRefusals takes a part of the expected error for each input. An open question may take the place of the error.
+// expectRefusals takes a part of the expected error for each input, unless questionsPath has its questions.
 func expectRefusals(t *testing.T, messages map[string]string) {
 	t.Helper()
 	for input, message := range messages {
@@ -46,8 +44,13 @@ func expectRefusals(t *testing.T, messages map[string]string) {
 
 func expectQuestionOrError(t *testing.T, input []byte, message string) {
 	t.Helper()
-	if listOpenQuestions(count.ReadSheet(bytes.NewReader(input), supply.Options{})) != nil {
-		message = questionPrefix
+	var keys []string
+	for _, question := range listOpenQuestions(count.ReadSheet(bytes.NewReader(input), supply.Options{})) {
+		keys, message = append(keys, question.Choices[0].Key), questionPrefix
+	}
+	actual := strings.Join(keys, " ")
+	if expected := getRecordedEntry(t, "asks", input, func() string { return actual }); actual != expected {
+		t.Errorf("input %.200q has the questions %q; expected %q", input, actual, expected)
 	}
 	expectRefusal(t, input, message)
 }
@@ -61,51 +64,11 @@ func listOpenQuestions(result *count.Result) (open []supply.Question) {
 	return open
 }
 
-// findAnswers returns the arguments with which a sheet has the expected output, by trying the choices
-// of its open questions, or nil. An empty expected stands for any output.
-func findAnswers(input []byte, expected string) []string {
-	const maxChangeCount = 3
-	for changeCount := range maxChangeCount + 1 {
-		if arguments, isFound := searchAnswers(input, expected, nil, changeCount); isFound {
-			return arguments
-		}
-	}
-	return nil
-}
-
-// searchAnswers gives at most changeCount answers other than those that count the rows as they are.
-func searchAnswers(input []byte, expected string, answers map[string]string, changeCount int) (arguments []string, isFound bool) {
-	result := count.ReadSheet(bytes.NewReader(input), supply.Options{Answers: answers})
-	var output strings.Builder
-	if result.IsCounted() && result.WriteTotals(&output) == nil {
-		return result.UsedOptions.FormatArguments(), expected == "" || output.String() == expected
-	}
-	open := listOpenQuestions(result)
-	if open == nil {
-		return nil, false
-	}
-	for _, choice := range open[0].Choices {
-		remainingCount := changeCount
-		if !slices.Contains([]string{"ignore", "count", "add"}, choice.Value) {
-			remainingCount--
-		}
-		if remainingCount < 0 || answers[choice.Key] != "" {
-			continue
-		}
-		next := map[string]string{choice.Key: choice.Value}
-		maps.Copy(next, answers)
-		if arguments, isFound = searchAnswers(input, expected, next, remainingCount); isFound {
-			return arguments, true
-		}
-	}
-	return nil, false
-}
-
-// expectTotals takes the expected output rows for each input, which may need answers.
+// expectTotals takes the expected output rows for each input, with the answers that questionsPath has for it.
 func expectTotals(t *testing.T, totals map[string]string) {
 	t.Helper()
 	for input, expected := range totals {
-		expectOutput(t, input, expected, findAnswers([]byte(input), outputHeader+expected)...)
+		expectOutput(t, input, expected, getRecordedAnswers(t, []byte(input), outputHeader+expected)...)
 	}
 }
 
@@ -117,10 +80,10 @@ func expectOutput(t *testing.T, input, expected string, arguments ...string) {
 	}
 }
 
-// requireOutput returns the output of a sheet that must count, after the answers that change least.
+// requireOutput returns the output of a sheet that must count, with the answers that questionsPath has for it.
 func requireOutput(t *testing.T, input []byte) []byte {
 	t.Helper()
-	result := guesttest.RunJob(t, input, findAnswers(input, "")...)
+	result := guesttest.RunJob(t, input, getRecordedAnswers(t, input, "")...)
 	if result.ExitCode != 0 {
 		t.Fatalf("input %.200q gave exit code %d: %.500s", input, result.ExitCode, result.Stderr)
 	}

@@ -39,6 +39,9 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 		{"a remark in the quantity's title", "site,item,Qty (approx)\nA,x,5\n", "", "unit:approx=none", "A,x,5,\n"},
 		{"a unit in a title", "All quantities in tonnes\n" + inputHeader + "A,x,5\n", "", "title:allquantitiesintonnes=unit", "A,x,5,tonnes\n"},
 		{"headings", inputHeader + "A,x,5\nEXPIRED,,\nA,y,7\nKITCHEN,,\nA,z,9\n", "", "heading:expired=skip heading:kitchen=ignore", "A,x,5,\nA,z,9,\n"},
+		{"a category below a heading", inputHeader + "A,x,5\nREQUESTED,,\nA,y,7\nFOOD,,\nA,z,9\n", "", "heading:requested=skip heading:food=skip", "A,x,5,\n"},
+		{"a site after a heading's rows", inputHeader + "A,x,5\nREQUESTED,,\nA,y,7\n,,\nB,z,9\n", "",
+			"heading:requested=skip file:heading:6=count", "A,x,5,\nB,z,9,\n"},
 		{"sites as headings", inputHeader + "North,,\n,x,5\nSouth,,\n,x,7\n", "", "heading:north=site heading:south=site", "North,x,5,\nSouth,x,7,\n"},
 		{"an empty quantity", inputHeader + "A,x,5\nA,y,\n", "", "blank=skip", "A,x,5,\n"},
 		{"a total under an unknown label", inputHeader + "North,x,100\nSouth,x,50\nWilaya,x,150\n", "", "name:wilaya=skip", "North,x,100,\nSouth,x,50,\n"},
@@ -112,6 +115,13 @@ func TestAnswerAppliesToASheetWithoutAQuestion(t *testing.T) {
 		}
 		expectOutput(t, test.input, test.expected, forDay, "--answers="+test.answer)
 	}
+}
+
+func TestDateOfAnotherEventLeavesOutNoRow(t *testing.T) {
+	const input = "Next count: 1 July 2027\nsite,item,qty,expiry\nA,x,5,2027-06-30\nA,y,7,2026-12-31\n"
+	const answers = "--answers=title:next=ignore,expired=skip"
+	expectOutput(t, input, "A,x,5,\n", forDay, answers)
+	expectRefusal(t, []byte(input), "name the sheet's day", answers)
 }
 
 func TestMisplacedWordsAreAskedAbout(t *testing.T) {

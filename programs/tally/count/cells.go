@@ -37,7 +37,7 @@ func (t *table) addSamples(h *header, row *sheet.Row) error {
 			h.extendColumns(&t.asker, index+1)
 		}
 		if c := &h.columns[index]; len(c.samples) < maxSampleCount && (c.role == unknownRole || c.role > unitRole || c.isAnswered) {
-			if text := sheet.CleanText(cell); text != "" {
+			if text := sheet.CleanText(cell); !isBlank(text) {
 				c.addSample(text[:min(len(text), maxCellSize)])
 			}
 		}

@@ -26,9 +26,11 @@ var orderValues = [dateOrderCount]string{"day-first", "month-first"}
 type dateChecker struct {
 	// day is the sheet's, or 0.
 	day int32
-	// latest is the latest date of a title, a row or a form's submission.
+	// latest is the latest date of a row, a form's submission or a title of listed words. It stands in for a missing day.
 	latest writtenDate
-	// title is the latest date of a title, apart from that of an export.
+	// unclear is the latest date of any other title, such as "Next count: 1 July 2027". It only raises questions.
+	unclear writtenDate
+	// title is the latest date of a title of listed words, apart from that of an export.
 	title writtenDate
 	// first, last and earliestExpiry cover the counted rows.
 	first, last, earliestExpiry writtenDate
@@ -42,7 +44,7 @@ type dateChecker struct {
 	isLog, dropsExpired bool
 }
 
-// addTitle takes the date of a title such as "Stock count 9 January 2027". It can only raise a question.
+// addTitle takes the date of a title such as "Stock count 9 January 2027".
 //
 //go:noinline
 func (d *dateChecker) addTitle(text string) {
@@ -54,18 +56,21 @@ func (d *dateChecker) addTitle(text string) {
 	}
 	if date, form := parseDate(strings.Join(words[:min(len(words), 3)], " "), false); form == fullDate {
 		date = writtenDate{cmp.Or(date[dayFirst], date[monthFirst]), cmp.Or(date[monthFirst], date[dayFirst])}
-		d.addLatest(date)
+		if len(listUnknownWords(text)) > 0 {
+			d.unclear = getLaterDate(d.unclear, date)
+			return
+		}
+		earliest := min(date[dayFirst], date[monthFirst])
+		d.latest = getLaterDate(d.latest, writtenDate{earliest, earliest})
 		if label, _ := cutWord(text); !strings.EqualFold(label, "exported") {
-			d.title = writtenDate{max(d.title[dayFirst], date[dayFirst]), max(d.title[monthFirst], date[monthFirst])}
+			d.title = getLaterDate(d.title, date)
 		}
 	}
 }
 
 //go:noinline
-func (d *dateChecker) addLatest(date writtenDate) {
-	for order, value := range date {
-		d.latest[order] = max(d.latest[order], value)
-	}
+func getLaterDate(a, b writtenDate) writtenDate {
+	return writtenDate{max(a[dayFirst], b[dayFirst]), max(a[monthFirst], b[monthFirst])}
 }
 
 // getDay returns the sheet's day, and records that the result depends on it.
@@ -103,7 +108,7 @@ func (t *table) readDateCell(h *header, row *sheet.Row, index int, text string, 
 		r.expiry, r.lotHash = c.lastDate, r.lotHash+combineHashes(uint64(c.lastDate[dayFirst]))
 		return nil
 	}
-	t.dates.addLatest(c.lastDate)
+	t.dates.latest = getLaterDate(t.dates.latest, c.lastDate)
 	if c.role == dateRole {
 		r.date = c.lastDate
 	}
@@ -190,7 +195,7 @@ func (t *table) checkRowDates(r *record) (skipReason, error) {
 
 //go:noinline
 func (t *table) isExpired(expiry writtenDate, order dateOrder) bool {
-	return expiry[order] != 0 && expiry[order] < max(t.getDay(), t.dates.latest[order])
+	return expiry[order] != 0 && expiry[order] < cmp.Or(t.getDay(), t.dates.latest[order])
 }
 
 func (d *dateChecker) addCountedRow(r *record) {
@@ -225,6 +230,7 @@ func (d *dateChecker) listOrders() (dateOrder, dateOrder) {
 func (t *table) checkDates() error {
 	d := &t.dates
 	order, otherOrder := d.listOrders()
+	d.latest = getLaterDate(d.latest, d.unclear)
 	isExpired, isExpiredOtherwise := t.isExpired(d.earliestExpiry, order), t.isExpired(d.earliestExpiry, otherOrder)
 	dependsOnOrder := d.isLog || isExpired != isExpiredOtherwise || isExpired && t.hasTemplateAnswer(expiredKey, skipValue)
 	if d.ambiguous.rowNumber != 0 && (dependsOnOrder || t.options.Answers[orderKey] != "") {
@@ -255,13 +261,14 @@ func (t *table) checkDates() error {
 	if isExpired = isExpired || isExpiredOtherwise; isExpired || d.dropsExpired {
 		text := "Some goods have passed their expiry date. Do they count?"
 		if isExpired {
-			text = fmt.Sprintf("The goods in row %d expired on %s. Do expired goods count?", d.expiryRowNumbers[order],
+			text = fmt.Sprintf("The goods in row %d have the expiry %s, before the sheet's day or one of its dates. Do expired goods count?",
+				d.expiryRowNumbers[order],
 				formatDate(d.earliestExpiry[order]))
 		}
 		value := t.ask(text, supply.Choice{Key: expiredKey, Value: skipValue, Text: "No, leave out the rows that have expired"},
 			supply.Choice{Key: fileExpiredKey, Value: countValue, Text: "Yes, those in this file can still be used"})
 		if value == skipValue && isExpired {
-			return fmt.Errorf("row %d: its goods expired on %s, before the date of a later row; delete it",
+			return fmt.Errorf("row %d: its goods expired on %s, before another date of the sheet; delete it, or name the sheet's day",
 				d.expiryRowNumbers[order], formatDate(d.earliestExpiry[order]))
 		}
 	}
@@ -277,8 +284,9 @@ func (t *table) checkSheetDate() error {
 	if index := h.indexes[dateRole]; d.last[dayFirst] != 0 && isDelivery || t.repeats.hasNegativeRow && !isDelivery {
 		return nil
 	} else if index >= 0 && h.columns[index].kind != receivedKind {
-		date = writtenDate{max(date[dayFirst], d.last[dayFirst]), max(date[monthFirst], d.last[monthFirst])}
+		date = getLaterDate(date, d.last)
 	}
+	date = cmp.Or(date, d.unclear)
 	if d.day == 0 || date[dayFirst] == 0 || !isOtherDay(date[dayFirst]) || !isOtherDay(date[monthFirst]) {
 		return nil
 	}

@@ -22,8 +22,9 @@ type outline struct {
 	// unit is that of the rows without their own, once hasUnit is set.
 	unit    string
 	hasUnit bool
-	// isExcluded means that an answer leaves out the rows below the last heading.
-	isExcluded bool
+	// excluded is the last heading if an answer leaves out the rows below it. Its rowNumber is that of the last such row.
+	excluded     cellReference
+	excludedSite string
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
 
@@ -230,14 +231,16 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 		return noReason, nil
 	}
 	text := strings.Join(texts, " ")
-	o.isExcluded = false
-	if site := findLabelledSite(text); site != "" && h.indexes[siteRole] < 0 {
+	wasExcluded := o.excluded.text != ""
+	o.excluded, o.excludedSite = cellReference{}, ""
+	if site := findLabelledSite(text); site != "" && h.indexes[siteRole] < 0 && !wasExcluded {
 		o.site, o.signatureRowNumber = strings.Clone(site), 0
 		return headingReason, nil
 	}
-	// "Food" among the items may be one whose quantity is missing.
+	// "Food" among the items may be one whose quantity is missing, and below "Requested" it may be a subheading.
 	if mayBeItem := r.name.Item != "" && !strings.Contains(text, " ") &&
-		text != strings.ToUpper(text); categories.hasCell(text) && !mayBeItem {
+		text != strings.ToUpper(text); categories.hasCell(text) &&
+		!mayBeItem && !wasExcluded {
 		return headingReason, nil
 	}
 	if len(text) > 2*maxCellSize {
@@ -245,12 +248,36 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 	}
 	value, err := t.askOrRefuse(fmt.Sprintf("Row %d has no quantity, and says %.200q. What is it?", row.Number, text),
 		"An item whose quantity was forgotten, or a remark that changes a count",
-		makeChoices("heading:"+makeKeyPart(text), ignoreValue, "A heading, a remark or an item that changes no count",
+		makeChoices("heading:"+makeKeyPart(text), ignoreValue,
+			"A heading, a remark or an item that changes no count; the rows below it count",
 			skipValue, "The heading of rows that do not count, down to the next heading", "site", "The site of the rows below it")...)
-	if o.isExcluded = value == skipValue; value == "site" {
-		o.site = strings.Clone(text)
+	switch value {
+	case skipValue:
+		o.excluded = cellReference{strings.Clone(text), row.Number}
+	case "site":
+		o.site = strings.Clone(cmp.Or(findLabelledSite(text), text))
 	}
 	return headingReason, err
+}
+
+// isBelowExcludedHeading asks how far a heading reaches if an empty row or another site follows it.
+func (t *table) isBelowExcludedHeading(r *record) bool {
+	o := &t.outline
+	if o.excluded.text == "" {
+		return false
+	}
+	if o.excludedSite != "" && (r.rowNumber > o.excluded.rowNumber+1 || r.name.Site != o.excludedSite) {
+		text := fmt.Sprintf("Row %d is below the heading %.100q, but after a gap or of another site. Does that heading apply to it?",
+			r.rowNumber, o.excluded.text)
+		key := fmt.Sprintf("%sheading:%d", supply.FileKeyPrefix, r.rowNumber)
+		if t.ask(text, makeChoices(key, skipValue, "Yes, leave it out", countValue,
+			"No, the rows from here on count")...) == countValue {
+			o.excluded = cellReference{}
+			return false
+		}
+	}
+	o.excluded.rowNumber, o.excludedSite = r.rowNumber, r.name.Site
+	return true
 }
 
 // fillSite gives a row without a site that of a title or a heading, or that of the row

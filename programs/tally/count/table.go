@@ -302,7 +302,7 @@ func (t *table) checkRecord(row *sheet.Row, r *record) (skipReason, error) {
 	}
 	t.addFormulas(row)
 	switch {
-	case r.isExcluded || t.outline.isExcluded:
+	case t.isBelowExcludedHeading(r) || r.isExcluded:
 		return answerReason, nil
 	case r.quantityText == "" && r.name.Item != "":
 		return blankReason, t.askAboutBlankQuantity(r)
