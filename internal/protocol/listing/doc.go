@@ -17,5 +17,5 @@
 //
 //   - A page is a range of job keys. A key never changes, so no job is in two pages.
 //   - A shard without J7's proof is reported as failed, never as empty.
-//   - No device keeps state between pages.
+//   - No device keeps state between pages. A member keeps a request only between the steps of its replies.
 package listing

@@ -29,6 +29,7 @@ type Listing struct {
 	pages    [maxPages]*page
 	// Until limitedUntil, this device sends no reply to any other before nextReplyAt.
 	limitedUntil, nextReplyAt time.Duration
+	continuedCount            int
 }
 
 // New returns an idle Listing.
@@ -79,7 +80,7 @@ func (l *Listing) OnViewInstalled() {
 func (l *Listing) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.ListRequest:
-		l.serveRequest(from, message)
+		l.serveRequest(from, message, maxRepliesPerRequest)
 	case *wire.ListReply:
 		for _, p := range l.pages {
 			if p != nil && p.id == message.PageID {
