@@ -63,8 +63,6 @@ type joiner struct {
 
 	isLeaving        bool
 	isLeavePermanent bool
-	// mayHaveLeft means that this process has voted for its permanent departure, and has not been a member with a quorum since the request ended.
-	mayHaveLeft bool
 	// hasLoweredFieldSize means that the view which ended this membership was no eviction.
 	hasLoweredFieldSize bool
 	onLeft              func()
@@ -84,7 +82,7 @@ func (j *joiner) addLeaveVotes(votes *wire.Votes, bit uint64) {
 		votes.Leaving = bit
 	}
 	if j.isLeavePermanent {
-		votes.Permanent, j.mayHaveLeft = bit, true
+		votes.Permanent = bit
 	}
 }
 
@@ -133,9 +131,6 @@ func (j *joiner) leavePermanently(done func(error)) {
 		j.env.StartTimer(&j.leaveTimer, amendmentTimeout, j.onLeft)
 	}
 }
-
-// confirmMembership is called while this device is a member with a quorum. A failed request to leave is then without effect.
-func (j *joiner) confirmMembership() { j.mayHaveLeft = j.mayHaveLeft && j.isLeavePermanent }
 
 func (j *joiner) setAddress(address string) {
 	self := *j.env.Self

@@ -87,8 +87,6 @@ type Status struct {
 	// HasLeft means that this process has left the view permanently. DepartingShards counts the shards that its departure waits for (C8).
 	HasLeft         bool
 	DepartingShards int
-	// MayHaveLeft means that a view may record this process's permanent departure, even if the request has failed.
-	MayHaveLeft bool
 	// IsLeavingFullGroup means that the departure has found a group of which half, this device included, has no space for the shard.
 	IsLeavingFullGroup bool
 	// DepartureLowDiskDevices holds the members without space of one group that cannot approve the departure without them.
