@@ -25,6 +25,8 @@
 // that still grows is never taken. This refuses some jobs for 5 to 15 s. If the cuts have shortened the
 // delay, the limit stays while the offered load exceeds the capacity.
 //
+// No limit starts within 1.5 s after the eviction of a sixteenth of the members, whose catch-ups all begin at once.
+//
 // A leader whose timer fires late averages its rates over twice that stall, and asks for fewer reports.
 //
 // # A device's own limit
