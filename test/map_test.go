@@ -46,6 +46,12 @@ func TestImportedMapsServeRoutesOnAnotherDevice(t *testing.T) {
 		"closures: 3, on Rua da Ponte")
 	requireContains(t, driver.runCeres(3, append(trip, "--profile=car")...).stderr, `closed on "Rua da Ponte"`,
 		`(floods "Búzi")`)
+
+	// A second extent under the default name would reopen the roads of the first.
+	secondExtent := []string{"map", "import", getMapFixture(t, "flood.kml"), "--role", "closures"}
+	requireContains(t, coordinator.runCeres(7, secondExtent...).stderr, "from flood-utm.shp", "--name floods")
+	coordinator.runCeres(0, append(secondExtent, "--name", "floods")...)
+	coordinator.runCeres(0, secondExtent...)
 }
 
 func TestMapIsAskedAboutOnceAtItsPublication(t *testing.T) {

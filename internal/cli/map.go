@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 
 	"cepheid.example/ceres/client"
@@ -17,7 +18,7 @@ type mapCommand struct {
 
 type importMapCommand struct {
 	File   string `arg:"" help:"OpenStreetMap PBF or XML, GeoJSON, KML, KMZ or a shapefile, also in a .zip or .gz."`
-	Name   string `placeholder:"NAME" help:"The name to publish. The default is roads, or floods for a layer of closures."`
+	Name   string `placeholder:"NAME" help:"The name to publish. The default is roads, or floods for a layer of closures, unless that would replace another file."`
 	Role   string `enum:",roads,closures" default:"" placeholder:"ROLE" help:"roads, or closures if every geometry blocks. By default only marked features block."`
 	Output string `short:"o" placeholder:"FILE" help:"Write the compiled layer to this file and publish nothing. This needs no node."`
 	publishFlags
@@ -49,10 +50,7 @@ func (c *importMapCommand) Run(ctx context.Context, console *Console) error {
 	}
 	printNotices(console, layer.Notices)
 	if c.Output == "" {
-		return c.publishContent(ctx, console, &c.meshFlags, client.Publication{
-			Name: cmp.Or(c.Name, defaultLayerNames[layer.Role]), Content: layer.Content, FileName: getFileName(c.File),
-			Role: client.SharedRole(c.Role),
-		})
+		return c.publishLayer(ctx, console, layer)
 	}
 	err = os.WriteFile(c.Output, layer.Content, 0o666)
 	if err != nil {
@@ -63,4 +61,32 @@ func (c *importMapCommand) Run(ctx context.Context, console *Console) error {
 	}
 	printNotices(console, []string{layer.Summary.String()})
 	return nil
+}
+
+// publishLayer uses a default name only if that replaces no other file, since the sender may mean to add this one.
+func (c *importMapCommand) publishLayer(ctx context.Context, console *Console, layer *roadmap.Layer) error {
+	publication := client.Publication{
+		Name: cmp.Or(c.Name, defaultLayerNames[layer.Role]), Content: layer.Content, FileName: getFileName(c.File),
+		Role: client.SharedRole(c.Role),
+	}
+	if c.Name != "" || len(c.Replaces) > 0 {
+		return c.publishContent(ctx, console, &c.meshFlags, publication)
+	}
+	session, err := c.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	list, err := callMajority(ctx, session, c.Timeout,
+		func(ctx context.Context, node *client.Client) (*client.SharedFileList, error) {
+			return node.ListShared(ctx, publication.Name)
+		})
+	switch {
+	case errors.Is(err, client.CodeNotFound):
+	case err != nil:
+		return err
+	case len(list.Files) > 0 && (list.Files[0].Origin == nil || list.Files[0].Origin.FileName != publication.FileName):
+		return newExitError(exitSpecMismatch, "%q is another file, sent %s; pass --name %[1]s to replace it, or another --name to keep both",
+			publication.Name, escapeLine(describeJobOrigin(list.Files[0].Origin)))
+	}
+	return c.publishContent(ctx, console, &c.meshFlags, publication)
 }

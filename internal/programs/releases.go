@@ -3,15 +3,13 @@ package programs
 import (
 	"strings"
 	"sync"
-
-	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var getNamesByDigest = sync.OnceValue(func() map[string]string {
 	names := map[string]string{}
 	for _, program := range List() {
-		module, _ := Load(program.Name) // TestEveryProgramIsEmbedded excludes an error.
-		for _, digest := range append(ListDigests(program.Name), model.MakeBlobRef(module).Digest.String()) {
+		// The list includes the current build, which would take 100 ms to decompress and hash.
+		for _, digest := range ListDigests(program.Name) {
 			names[digest] = program.Name
 		}
 	}

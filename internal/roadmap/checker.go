@@ -17,18 +17,20 @@ import (
 // limits bound the memory of a check.
 type limits struct {
 	maxPositionCount, maxNodeCount int
-	// maxClosurePositionCount is lower for a publication, since its closures must fit beside the largest roads.
-	maxClosurePositionCount int
 }
 
 var (
-	jobLimits  = limits{maxPositionCount: 250_000, maxNodeCount: 250_000, maxClosurePositionCount: 250_000}
-	hostLimits = limits{maxPositionCount: 5_000_000, maxNodeCount: 40_000_000, maxClosurePositionCount: 120_000}
+	jobLimits  = limits{maxPositionCount: 250_000, maxNodeCount: 250_000}
+	hostLimits = limits{maxPositionCount: 5_000_000, maxNodeCount: 40_000_000}
 )
 
-// clipMargin is how far outside the bounds the nodes of OpenStreetMap are kept, so that segments and areas that cross
-// them are whole.
-const clipMargin = geo.UnitsPerDegree / 10
+// How far outside the bounds things are kept. A segment that crosses the bounds is kept whole or not at all,
+// and so must be every closure that could block it, with its nodes.
+const (
+	segmentMargin = geo.UnitsPerDegree / 25
+	closureMargin = geo.UnitsPerDegree / 20
+	nodeMargin    = geo.UnitsPerDegree / 10
+)
 
 // checker is the single check of a map. It is the source.Sink of both a publication and a job.
 type checker struct {
@@ -81,7 +83,7 @@ func newChecker(options Options, limits limits) (*checker, error) {
 	}
 	box, err := parseBounds(options.Bounds)
 	if c.bounds = &box; c.role != RoleClosures {
-		nodeBounds := box.Expand(geo.Position{Longitude: clipMargin, Latitude: clipMargin})
+		nodeBounds := box.Widen(nodeMargin)
 		c.reader.Bounds = &nodeBounds
 	}
 	return c, err
@@ -247,10 +249,10 @@ func Load(input io.Reader, options Options) (*Map, error) {
 	return c.finish()
 }
 
-// GetClosures returns those of all layers.
-func (m *Map) GetClosures() (closures graph.Shapes) {
+// GetClosures returns those of each layer.
+func (m *Map) GetClosures() (closures []graph.Shapes) {
 	for _, layer := range m.layers {
-		closures = append(closures, layer.Closures...)
+		closures = append(closures, layer.Closures)
 	}
 	return closures
 }

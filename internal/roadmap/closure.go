@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"cepheid.example/ceres/internal/roadmap/geo"
 	"cepheid.example/ceres/internal/roadmap/graph"
@@ -57,12 +58,9 @@ func (c *checker) addClosure(f *source.Feature, tags source.Tags) error {
 			c.addSizeDoubt(f, shape.Positions, size.maxRadius, doubts)
 		}
 		margin := geo.NewPlane(shape.Positions[0]).ConvertMargin(size.radius + LargestMaxOffset)
-		if c.bounds != nil && !c.bounds.Expand(margin).Overlaps(geo.ComputeBounds(shape.Positions)) {
+		if c.bounds != nil && !c.bounds.Widen(closureMargin).Expand(margin).Overlaps(geo.ComputeBounds(shape.Positions)) {
+			c.addNotice(boundsKey, f, "closure left out, because it is outside --bbox")
 			continue
-		}
-		if len(shape.Positions) > c.limits.maxClosurePositionCount {
-			return fmt.Errorf("a closure has %d positions, and the limit is %d; simplify it, as with `ogr2ogr -simplify 0.0001`",
-				len(shape.Positions), c.limits.maxClosurePositionCount)
 		}
 		c.closureCount++
 		if c.closureCount > maxClosureCount {
@@ -120,8 +118,12 @@ func checkPart(kind source.PartKind, positions []geo.Position) error {
 	return nil
 }
 
+// truncateText cuts text to at most size bytes, between two characters.
 func truncateText(text string, size int) string {
-	return strings.ToValidUTF8(text[:min(len(text), size)], "")
+	for size < len(text) && size > 0 && !utf8.RuneStart(text[size]) {
+		size--
+	}
+	return text[:min(len(text), size)]
 }
 
 // closureSize is what the properties of a feature say about its size.

@@ -34,6 +34,9 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 	}
 	for _, layer := range c.compiledLayers {
 		err = layer.Validate()
+		if err == nil && layer.Graph != nil && c.bounds != nil {
+			err = errors.New("--bbox cannot clip a compiled map; import its source again")
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -46,15 +49,26 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 	if err != nil {
 		return nil, err
 	}
-	compiled := graph.Layer{Label: truncateText(options.Label, maxNameSize), Graph: m.Graph, Closures: m.GetClosures(),
-		Trip: m.Trip.formatDocuments()}
+	compiled := graph.Layer{Label: truncateText(options.Label, maxNameSize), Graph: m.Graph,
+		Closures: slices.Concat(m.GetClosures()...),
+		Trip:     m.Trip.formatDocuments()}
 	for _, layer := range m.layers {
 		compiled.Label = cmp.Or(compiled.Label, layer.Label)
 		compiled.Dividers = append(compiled.Dividers, layer.Dividers...)
 	}
-	result := &Layer{Role: RoleClosures, Summary: summarizeLayer(&compiled)}
+	result := &Layer{Role: RoleClosures, Summary: summarizeLayer(&compiled), HasRoadClasses: m.hasClasses}
 	if m.Graph != nil {
 		result.Role, compiled.Dividers = RoleRoads, selectDividers(compiled.Dividers, m.Graph)
+	} else {
+		compiled.Trip = nil // every route gets a layer of closures, and has stops and a profile of its own
+	}
+	var growth float64
+	compiled.Closures, growth, err = fitClosures(compiled.Closures)
+	if err != nil {
+		return nil, err
+	}
+	if growth > 0 {
+		result.Notices = append(result.Notices, fmt.Sprintf("the closed areas were simplified to fit a job, and reach up to %v m farther", growth))
 	}
 	for _, next := range c.notices {
 		if next.count > 1 {
@@ -62,7 +76,7 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 		}
 		result.Notices = append(result.Notices, next.text)
 	}
-	err = result.compareClosures(&compiled, options.Roads)
+	err = result.compareClosures(&compiled, options)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +84,8 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 	if len(result.Content) > MaxLayerSize {
 		return nil, fmt.Errorf("the compiled layer has %d bytes, and the limit is %d; import a smaller area with --bbox, or simplify it", len(result.Content), MaxLayerSize)
 	}
-	result.IsSourceEquivalent = options.Role == RoleUndeclared && len(options.Ignore)+len(options.Closes) == 0 &&
+	result.IsSourceEquivalent = growth == 0 && options.Role == RoleUndeclared &&
+		len(options.Ignore)+len(options.Closes) == 0 &&
 		options.Bounds == ""
 	return result, nil
 }
@@ -124,8 +139,8 @@ func summarizeLayer(layer *graph.Layer) (summary Summary) {
 }
 
 // compareClosures refuses a closure that was meant for a road and misses it, and lists the roads that the others block.
-func (l *Layer) compareClosures(layer *graph.Layer, roadLayers [][]byte) (err error) {
-	g := layer.Graph
+func (l *Layer) compareClosures(layer *graph.Layer, options Options) (err error) {
+	g, roadLayers := layer.Graph, options.Roads
 	if g == nil && len(roadLayers) > 0 && l.Summary.ClosureCount > 0 {
 		c, _ := newChecker(Options{}, hostLimits) // the zero Options are valid
 		var roads *Map
@@ -142,6 +157,7 @@ func (l *Layer) compareClosures(layer *graph.Layer, roadLayers [][]byte) (err er
 		return nil
 	}
 	matcher := graph.NewMatcher(g, graph.FullAccess)
+	isAway := !matcher.SelectLayer(layer.Closures)
 	layer.Closures.VisitShapes(func(kind graph.ShapeKind, _ geo.Box) bool { return kind != graph.ShapeBarrier && err == nil },
 		func(s *graph.Shape) {
 			description := "the closure at " + s.Positions[0].String()
@@ -165,6 +181,11 @@ func (l *Layer) compareClosures(layer *graph.Layer, roadLayers [][]byte) (err er
 				}
 			}
 		})
+	if err == nil && isAway && !slices.Contains(options.Ignore, boundsKey) {
+		return fmt.Errorf("the closures are all over 10 km from the roads, which reach from %s to %s as latitude and longitude; "+
+			"check the signs and the order of the coordinates, or answer with --ignore %s", g.GetBounds().Low, g.GetBounds().High,
+			boundsKey)
+	}
 	if layer.Graph == nil && len(l.Summary.BlockedRoads) == 0 {
 		l.Notices = append(l.Notices, fmt.Sprintf("no closure touches a published road; those are within %s (west, south, east, north)", g.GetBounds()))
 	}

@@ -25,6 +25,7 @@ const (
 	geometryKey   = "geometry"
 	overlapKey    = "overlap"
 	collectionKey = "collection"
+	boundsKey     = "bbox"
 )
 
 // cause is the reason for a question.

@@ -45,6 +45,8 @@ type Layer struct {
 	Summary Summary
 	// Notices describe the decisions of the check that needed no answer.
 	Notices []string
+	// HasRoadClasses is set if a road has "highway". Without that, a line could as well be meant as a closure.
+	HasRoadClasses bool
 	// IsSourceEquivalent is set if route gives the same results on the source as on Content.
 	IsSourceEquivalent bool
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"cepheid.example/ceres/internal/roadmap/source"
 )
@@ -31,7 +33,8 @@ var (
 	// alarmWords may also describe the past, or be part of a name.
 	alarmWords = makeSet(`flooded inundated submerged landslide landslip mudslide rockslide sinkhole washout minefield
 		landmines uxo`)
-	cautionWords = makeSet("avoid beware caution danger dangerous max only warning")
+	cautionWords  = makeSet("avoid beware caution danger dangerous max only warning")
+	obstacleWords = makeSet("broken cracked cut debris fallen gone hazard mud shut weak")
 	// collapseWords describe a site whose state may also close the road beside it.
 	collapseWords      = makeSet("collapsed destroyed rubble road bridge street")
 	restrictionPhrases = []string{
@@ -116,7 +119,7 @@ func (c *checker) assessTags(f *source.Feature, about subject) *assessment {
 				continue
 			}
 			if about == subjectRoad {
-				a.assessRoadTag(candidate, kind, f.Tags)
+				a.assessRoadTag(candidate, kind, f)
 			} else if !candidate.IsOSM {
 				a.assessOtherTag(candidate, kind, about, f)
 			}
@@ -151,7 +154,7 @@ func (a *assessment) addNote(note source.Tag, kind keyKind) {
 	if kind != keyNote {
 		text = note.Key + "=" + text
 	}
-	a.notes = append(a.notes, text[:min(len(text), maxNoteSize)])
+	a.notes = append(a.notes, truncateText(text, maxNoteSize))
 }
 
 // readMarking reports whether candidate marks the feature as closed or not.
@@ -200,8 +203,8 @@ func isAlarming(text string) bool {
 
 // assessRoadTag asks about a tag that may restrict a road. Nobody can answer for a tag of the OpenStreetMap
 // database, so that closes the road if it resembles a closure, and is otherwise taken to restrict nothing.
-func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, tags source.Tags) {
-	value, isOSM := candidate.Value, candidate.IsOSM
+func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source.Feature) {
+	value, isOSM, tags := candidate.Value, candidate.IsOSM, f.Tags
 	closes, cause := false, causeNone
 	switch kind {
 	case keyReference, keyRule, keyCondition:
@@ -211,7 +214,7 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, tags sour
 			cause = causeText
 		}
 	case keyName:
-		if closes = describesDamage(value); isAlarming(value) || hasWord(value, cautionWords) {
+		if closes = describesDamage(value); !isOSM && (isAlarming(value) || hasWord(value, cautionWords) || hasRemark(f.Name)) {
 			cause = causeText
 		}
 	case keyNote:
@@ -269,6 +272,18 @@ func resemblesClosure(candidate source.Tag) bool {
 		return !trueValues[candidate.Value]
 	}
 	return !falseValues[candidate.Value]
+}
+
+// hasRemark reports whether a name, in its original case, has the form of a remark: "Broken bridge" ends in
+// lowercase, unlike "Broken Hill Road", and so does "Rua Nova - ponte partida".
+func hasRemark(name string) bool {
+	words := splitWords(name)
+	if len(words) < 2 {
+		return false
+	}
+	initial, _ := utf8.DecodeRuneInString(words[len(words)-1])
+	return unicode.ToUpper(initial) != initial && (strings.ContainsAny(name, "([:") || strings.Contains(name, " - ") ||
+		hasWord(strings.ToLower(name), obstacleWords))
 }
 
 func isAccessOrLimit(candidate source.Tag) bool {

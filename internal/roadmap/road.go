@@ -176,7 +176,7 @@ func (c *checker) visitStretches(line []geo.Position, visit func([]geo.Position)
 	first := 0
 	for end := 1; end <= len(line); end++ {
 		if end < len(line) && line[end-1] != source.Missing && line[end] != source.Missing &&
-			(c.bounds == nil || c.bounds.Overlaps(geo.ComputeSegmentBounds(line[end-1], line[end]))) {
+			c.keepsSegment(line[end-1], line[end]) {
 			continue
 		}
 		if end-first > 1 {
@@ -184,6 +184,14 @@ func (c *checker) visitStretches(line []geo.Position, visit func([]geo.Position)
 		}
 		first = end
 	}
+}
+
+func (c *checker) keepsSegment(from, to geo.Position) bool {
+	if c.bounds == nil {
+		return true
+	}
+	box, limit := geo.ComputeSegmentBounds(from, to), c.bounds.Widen(segmentMargin)
+	return c.bounds.Overlaps(box) && limit.Merge(box) == limit
 }
 
 // addRecord keeps what a feature says about the roads with its ID.
@@ -194,7 +202,7 @@ func (c *checker) addRecord(f *source.Feature, a *assessment, way graph.Way) {
 		return
 	}
 	added, doubts := record{id: way.ID, access: way.Access, collection: -1, hasGeometry: len(f.Parts) > 0}, c.doubts
-	if strings.HasPrefix(f.Tags.GetValue("@id"), "n") { // a node, whose ID is that of no way
+	if id := f.Tags.GetValue("@id"); strings.HasPrefix(id, "n") || strings.HasPrefix(id, "r") { // the ID of no way
 		added.id = 0
 	}
 	if f.IsOSM {

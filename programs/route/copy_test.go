@@ -159,7 +159,7 @@ func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T
 	area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,"name":"Hakuna njia"`)
 	for _, input := range [][]byte{
 		encodeLayers("truck", `"highway":"primary"`, area),
-		encodeLayers("truck", `"highway":"primary","name":"Main Road (daraja limevunjika)"`),
+		encodeLayers("truck", `"highway":"primary","name":"Main Road daraja limevunjika"`),
 		append(encodeOSM(`<tag k="note" v="daraja limevunjika"/>`, "", ""), encodeRequest(west, east)...),
 	} {
 		var violation error

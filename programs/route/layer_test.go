@@ -47,6 +47,45 @@ func TestEveryGeometryOfAClosureLayerBlocks(t *testing.T) {
 	expectSteps(t, "node without tags", slices.Concat(encodeRequest(west, east), bareNode, roads), detourSteps)
 }
 
+func TestBareGeometryIsAClosure(t *testing.T) {
+	polygon := `{"coordinates":[` + encodeBox(0.001, -0.001, 0.003, 0.001) + `],"type":"Polygon"}`
+	for _, geometry := range []string{polygon, `{"type":"GeometryCollection","geometries":[` + polygon + "]}",
+		`{"type":"Point","coordinates":[0.002,0]}`} {
+		if !mapfile.IsMap([]byte(geometry)) {
+			t.Errorf("%s is not taken for a map", geometry)
+		}
+		expectSteps(t, geometry, append(encodeRequest(west, east, directRoad, detourRoad),
+			compileLayer(t, geometry, closuresRole)...), detourSteps)
+		expectQuestion(t, append(encodeRequest(west, east, directRoad), geometry...), "geometry")
+	}
+}
+
+func TestRadiusClosesNoLessThanItsPoint(t *testing.T) {
+	for _, radius := range []int{0, 5, 30, 45, 100} {
+		point := encodeFeature("Point", "[0.002,-0.0004]", fmt.Sprintf(`"blocked":true,"radius_m":%d`, radius))
+		expectSteps(t, point, encodeRequest(west, east, directRoad, detourRoad, point), detourSteps)
+	}
+}
+
+func TestLayerOfClosuresHasNoStopsOrProfile(t *testing.T) {
+	layer := compileLayer(t, string(encodeRequest(east, west, encodeFlood("Point", "[0.002,0]")))+`{"profile":"foot"}`,
+		roadmap.Options{})
+	expectSteps(t, "another trip", slices.Concat(layer, encodeRequest(west, east, directRoad, detourRoad),
+		[]byte(`{"profile":"car"}`)), detourSteps)
+}
+
+func TestMirrorImageOfAFloodInTheSameCountryIsNotSwapped(t *testing.T) {
+	road := encodeFeature("LineString", "[[6,9],[6.004,9]]", `"highway":"primary"`)
+	near, mirrored := encodeFlood("Polygon", "["+encodeBox(6, 9.01, 6.01, 9.02)+"]"),
+		encodeFlood("Polygon", "["+encodeBox(8.99, 6, 9.01, 6.01)+"]")
+	for floods, expectedCode := range map[string]uint32{near + mirrored: 0, mirrored: 3} {
+		input := append(encodeRequest(point{6, 9}, point{6.004, 9}, road), compileLayer(t, floods, closuresRole)...)
+		if result := guesttest.RunJob(t, input); result.ExitCode != expectedCode {
+			t.Errorf("%s gave the exit code %d and %s; expected %d", floods, result.ExitCode, result.Stderr, expectedCode)
+		}
+	}
+}
+
 func TestLayersCombineInEveryFormAndOrder(t *testing.T) {
 	restricted := `<osm><node id="1" lon="0" lat="0"/><node id="2" lon="0.001" lat="0"/><node id="3" lon="0.003" lat="0"/><node id="4" lon="0.004" lat="0"/>` +
 		encodeWay(1, 1, 2) + encodeWay(2, 2, 3) + encodeWay(3, 3, 4) + encodeRestriction("from:way:1 via:way:2 to:way:3",

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"math"
@@ -9,8 +8,10 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/internal/roadmap"
-	"cepheid.example/ceres/internal/roadmap/geo"
 )
+
+// outputBlockSize is how much is written at once. A long route does not fit in memory as text.
+const outputBlockSize = 16 << 10
 
 func formatDistance(metres float64) string {
 	return strconv.FormatFloat(math.Round(metres*10)/10, 'f', -1, 64)
@@ -36,32 +37,27 @@ func (p *planner) writeRoute(output io.Writer, result route, closuresVersion str
 	if len(legDistances) > 1 {
 		members = append(members, `,"leg_distances_m":[`+strings.Join(legDistances, ",")+"]"...)
 	}
-	writer := bufio.NewWriter(output) // Flush reports the first error of any write.
-	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,`+
-		`"flooded_segment_count":%d,"profile":%q%s},"geometry":`,
+	text := fmt.Appendf(nil, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,`+
+		`"start_offset_m":%s,"end_offset_m":%s,"flooded_segment_count":%d,"profile":%q%s},"geometry":`,
 		formatDistance(distance), formatDistance(p.stops[0].offset), formatDistance(p.stops[len(p.stops)-1].offset),
-		p.floodedSegmentCount,
-		roadmap.GetProfileName(p.profileIndex), members)
-	writeLines(writer, result.lines)
-	_, _ = writer.WriteString("}]}\n")
-	return writer.Flush()
-}
-
-// writeLines writes a geometry position by position, because a long route does not fit in memory as text.
-func writeLines(writer *bufio.Writer, lines [][]geo.Position) {
+		p.floodedSegmentCount, roadmap.GetProfileName(p.profileIndex), members)
 	opening, closing := `{"type":"LineString","coordinates":[`, "]}"
-	if len(lines) > 1 {
+	if len(result.lines) > 1 {
 		opening, closing = `{"type":"MultiLineString","coordinates":[[`, "]]}"
 	}
-	var text []byte
-	for _, line := range lines {
+	for _, line := range result.lines {
 		separator := opening
 		for _, point := range line {
-			text = point.AppendJSON(append(text[:0], separator...))
-			_, _ = writer.Write(text)
-			separator = ","
+			if len(text) >= outputBlockSize {
+				if _, err := output.Write(text); err != nil {
+					return err
+				}
+				text = text[:0]
+			}
+			text, separator = point.AppendJSON(append(text, separator...)), ","
 		}
 		opening = "],["
 	}
-	_, _ = writer.WriteString(closing)
+	_, err := output.Write(append(text, closing+"}]}\n"...))
+	return err
 }

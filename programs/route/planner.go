@@ -43,7 +43,7 @@ func newPlanner(m *roadmap.Map, profileIndex int, stops []stop) *planner {
 	matcher := graph.NewMatcher(p.graph, p.access)
 	p.floodedSegmentCount = matcher.Block(m.GetClosures(), 1<<profileIndex)
 	p.blocked = matcher.Blocked
-	releaseMemory(m.GetClosures())
+	releaseMemory(slices.Concat(m.GetClosures()...))
 	return p
 }
 

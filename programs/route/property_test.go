@@ -64,6 +64,7 @@ func TestRoadNotes(t *testing.T) {
 
 func TestWarningsInNames(t *testing.T) {
 	for _, name := range []string{
+		"Main Road (daraja limevunjika)", "Rua Nova - ponte partida", "Broken bridge", "Ring Road [deep mud]",
 		"N6: max 3t", "Danger! River Road", "River Road, motorbikes only", "Landslide at km 4", "No trucks",
 	} {
 		for _, roadCount := range []int{0, exportRoadCount} {

@@ -203,6 +203,9 @@ func (b Box) TouchesLine(from, to Position) bool {
 // SwapAxes exchanges the longitude and the latitude.
 func (p Position) SwapAxes() Position { return Position{p.Latitude, p.Longitude} }
 
+// Widen adds units to each side of the box.
+func (b Box) Widen(units int32) Box { return b.Expand(Position{units, units}) }
+
 // Contains reports whether p is in the box or on its border.
 func (b Box) Contains(p Position) bool { return b.Overlaps(Box{p, p}) }
 

@@ -41,6 +41,8 @@ type Matcher struct {
 	// isSubtreeBlocked is true of the index's nodes whose segments are all known to be blocked.
 	isSubtreeBlocked [][]bool
 	edgeBuffer       []int32
+	// nearRoads is the area in which a closure has the right order of axes.
+	nearRoads geo.Box
 }
 
 // NewMatcher returns a Matcher that only probes, until Block is called. It is valid until g changes.
@@ -63,22 +65,26 @@ func (m *Matcher) isOpen(segment Segment) bool {
 
 func (m *Matcher) isConnector(edge int32) bool { return m.graph.Edges[edge].Flags&IsConnector != 0 }
 
-// Block sets m.Blocked for closures and for the barriers among them that stop profiles.
+// Block sets m.Blocked for the closures of layers, and for the barriers among them that stop profiles.
 // It returns the number of blocked segments and of segments of closed lines, without those of barriers.
-func (m *Matcher) Block(closures Shapes, profiles ProfileMask) (segmentCount int) {
+func (m *Matcher) Block(layers []Shapes, profiles ProfileMask) (segmentCount int) {
+	closures := slices.Concat(layers...)
 	m.Blocked = make([]SegmentMask, len(m.graph.Edges))
 	for _, level := range m.graph.index.levels {
 		m.isSubtreeBlocked = append(m.isSubtreeBlocked, make([]bool, len(level)))
 	}
-	isAttached, lineIndex := m.findAttachedLines(closures), 0
-	closures.VisitShapes(func(kind ShapeKind, _ geo.Box) bool { return kind != ShapeBarrier }, func(s *Shape) {
-		if s.Kind != ShapeLine && s.Kind != ShapeOutline {
-			m.matchClosure(s, false)
-			return
-		}
-		m.matchClosure(s, isAttached[lineIndex])
-		lineIndex, segmentCount = lineIndex+1, segmentCount+len(s.Positions)-1
-	})
+	isAttached, lineIndex, buffer := m.findAttachedLines(closures), 0, &Shape{}
+	for _, layer := range layers {
+		m.SelectLayer(layer)
+		layer.visitShapesIn(buffer, func(kind ShapeKind, _ geo.Box) bool { return kind != ShapeBarrier }, func(s *Shape) {
+			if s.Kind != ShapeLine && s.Kind != ShapeOutline {
+				m.matchClosure(s, false)
+				return
+			}
+			m.matchClosure(s, isAttached[lineIndex])
+			lineIndex, segmentCount = lineIndex+1, segmentCount+len(s.Positions)-1
+		})
+	}
 	for _, mask := range m.Blocked {
 		if mask != 0 {
 			segmentCount += bits.OnesCount16(uint16(mask))
@@ -119,18 +125,33 @@ func (m *Matcher) ProbeVicinity(s *Shape, distance float64) (Segment, bool) {
 	return m.match, m.isMatched
 }
 
+// SelectLayer prepares HasSwappedAxes for the closures of one layer, and reports whether any is near the roads.
+// Where latitude and longitude are similar, as in Nigeria, a country's floods include the mirror image of a district.
+func (m *Matcher) SelectLayer(closures Shapes) (isNear bool) {
+	const nearMargin, farMargin = geo.UnitsPerDegree / 10, 10 * geo.UnitsPerDegree
+	m.nearRoads = m.graph.GetBounds().Widen(nearMargin)
+	closures.VisitShapes(func(_ ShapeKind, box geo.Box) bool {
+		isNear = isNear || m.nearRoads.Overlaps(box)
+		return false
+	}, nil)
+	if isNear {
+		m.nearRoads = m.nearRoads.Widen(farMargin)
+	}
+	return isNear
+}
+
 // HasSwappedAxes reports whether box is far from the roads, and would overlap them as [latitude, longitude].
+// It is false until SelectLayer is called.
 func (m *Matcher) HasSwappedAxes(box geo.Box) bool {
-	const margin = geo.UnitsPerDegree / 10
-	roads := m.graph.GetBounds()
-	return !roads.Expand(geo.Position{Longitude: margin, Latitude: margin}).Overlaps(box) &&
-		roads.Expand(geo.Position{Longitude: margin / 100, Latitude: margin / 100}).Overlaps(geo.Box{Low: box.Low.SwapAxes(),
-			High: box.High.SwapAxes()})
+	const margin = geo.UnitsPerDegree / 1000
+	swapped := geo.Box{Low: box.Low.SwapAxes(), High: box.High.SwapAxes()}
+	return m.nearRoads != geo.Box{} && !m.nearRoads.Overlaps(box) &&
+		m.graph.GetBounds().Widen(margin).Overlaps(swapped)
 }
 
 // matchClosure may swap the axes of s. isAttached is set for a line that is joined to a road.
 func (m *Matcher) matchClosure(s *Shape, isAttached bool) {
-	if m.HasSwappedAxes(s.Bounds) {
+	if s.Kind != ShapeBarrier && m.HasSwappedAxes(s.Bounds) {
 		for index, p := range s.Positions {
 			s.Positions[index] = p.SwapAxes()
 		}
@@ -175,17 +196,23 @@ func (m *Matcher) MeasureRoadDistance(p geo.Position, radius float64) float64 {
 	return nearest
 }
 
-// matchPoint takes a point without a radius that misses every road to mean the nearest one.
+// matchPoint takes a point that misses every road to mean the nearest one. With a radius, that must be
+// within AmbiguousDistance, so that a point that is accepted without a radius closes no less with one.
 func (m *Matcher) matchPoint(centre geo.Position, radius float64) {
 	if radius > PositionTolerance {
 		m.matchCircle(centre, radius)
+	} else if m.matchWithin(centre, PositionTolerance) {
 		return
 	}
-	if m.matchWithin(centre, PositionTolerance) || radius > 0 {
+	maxOffset := float64(maxPointOffset)
+	if radius > 0 {
+		maxOffset = AmbiguousDistance
+	}
+	if radius >= maxOffset {
 		return
 	}
-	nearest := m.MeasureRoadDistance(centre, maxPointOffset)
-	if nearest > maxPointOffset {
+	nearest := m.MeasureRoadDistance(centre, maxOffset)
+	if nearest > maxOffset {
 		return
 	}
 	m.VisitWithin(centre, nearest+RoadHalfWidth, func(segment Segment, _, _ float64) {

@@ -50,7 +50,7 @@ func TestPolygonsAgainstExhaustiveSearch(t *testing.T) {
 			closures.AddShape(Shape{Kind: ShapePolygon, Positions: rings[index]})
 		}
 		matcher := NewMatcher(g, FullAccess)
-		matcher.Block(closures, AllProfiles)
+		matcher.Block([]Shapes{closures}, AllProfiles)
 		for edge := range int32(len(g.Edges)) {
 			line := g.AppendPositions(nil, edge)
 			for index, to := range line[1:] {
@@ -138,7 +138,7 @@ func useLayer(data []byte) bool {
 		return false
 	}
 	if g := layer.Graph; g != nil {
-		NewMatcher(g, FullAccess).Block(layer.Closures, AllProfiles)
+		NewMatcher(g, FullAccess).Block([]Shapes{layer.Closures}, AllProfiles)
 		b := Builder{MaxPositionCount: 1 << 20}
 		if b.AddGraph(g, 0) == nil {
 			_, _ = b.Build(0)

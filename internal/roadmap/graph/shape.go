@@ -93,7 +93,11 @@ func scaleDivider(p geo.Position) geo.Position {
 // VisitShapes calls visit for each shape that isSelected accepts by its kind and bounds, or for all if that is nil.
 // It reuses the memory of the shape, and reports whether the encoding is intact.
 func (list Shapes) VisitShapes(isSelected func(ShapeKind, geo.Box) bool, visit func(*Shape)) (isIntact bool) {
-	var s Shape
+	return list.visitShapesIn(&Shape{}, isSelected, visit)
+}
+
+// visitShapesIn is VisitShapes with the memory of s.
+func (list Shapes) visitShapesIn(s *Shape, isSelected func(ShapeKind, geo.Box) bool, visit func(*Shape)) (isIntact bool) {
 	for _, chunk := range list {
 		for decoder := (geo.Decoder{Data: chunk}); decoder.HasData(); {
 			s.Kind = ShapeKind(decoder.ReadUint())
@@ -123,7 +127,7 @@ func (list Shapes) VisitShapes(isSelected func(ShapeKind, geo.Box) bool, visit f
 			for index := 0; s.Kind == ShapeDivider && index < len(s.Positions); index++ {
 				s.Positions[index] = scaleDivider(s.Positions[index])
 			}
-			visit(&s)
+			visit(s)
 		}
 	}
 	return true

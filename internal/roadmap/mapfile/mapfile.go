@@ -69,6 +69,7 @@ func detectFormat(prefix []byte) format {
 		return formatKML
 	case bytes.HasPrefix(text, []byte("<")) && containsAny("<osm ", "<osm>", "<osm\n", "<osm\r", "<osm\t"),
 		bytes.HasPrefix(text, []byte("{")) && (containsAny(`"feature"`, `"featurecollection"`, `"osm3s"`) ||
+			containsAny(`"coordinates"`) && containsAny(`point"`, `linestring"`, `polygon"`) ||
 			containsAny(`"features"`) && containsAny(`"geometry"`) ||
 			containsAny(`"elements"`) && containsAny(`"way"`, `"node"`)):
 		return formatText
@@ -154,6 +155,10 @@ func (f *fileReader) compile(file randomAccessReader, size int64) (*roadmap.Laye
 				return errors.New("a .shp file needs its .prj and .dbf; send a .zip of them, or use `ceres map import FILE.shp`")
 			}
 			return f.readShapefile(f.directory, f.name)
+		case formatUnknown:
+			if bytes.HasPrefix(prefix, []byte("SQLite format 3")) {
+				return errors.New("the file is a GeoPackage or another database; convert a layer with `ogr2ogr -t_srs EPSG:4326 NEW.geojson FILE LAYER`")
+			}
 		case formatGzip:
 			unpacked, err := gzip.NewReader(input)
 			if err != nil {
@@ -165,6 +170,11 @@ func (f *fileReader) compile(file randomAccessReader, size int64) (*roadmap.Laye
 	}, f.options)
 	if err != nil {
 		return nil, err
+	}
+	// GeoJSON that a job could read as it is keeps the meaning that it has there.
+	if f.options.Role == roadmap.RoleUndeclared && layer.Role == roadmap.RoleRoads && !layer.HasRoadClasses &&
+		(f.isConverted || f.directory != nil) {
+		return nil, errors.New(`no line has the property "highway", so the lines could be roads or closures; answer with --role roads or --role closures`)
 	}
 	layer.IsSourceEquivalent = layer.IsSourceEquivalent && !f.isConverted
 	return layer, nil

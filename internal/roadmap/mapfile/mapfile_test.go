@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -98,6 +99,20 @@ func TestBoundsClipAnExtract(t *testing.T) {
 		"no road inside --bbox -19.7,34.6,-19.5,34.8, which is WEST,SOUTH,EAST,NORTH")
 	for _, bounds := range []string{"1,2,3", "35,-19,34,-18", "34,-19,35,NaN", "34,-19,35,91"} {
 		expectRefusal(t, extract, roadmap.Options{Bounds: bounds}, "expected WEST,SOUTH,EAST,NORTH")
+	}
+}
+
+func TestBoundsKeepTheClosuresOfEveryKeptSegment(t *testing.T) {
+	const format = `{"type":"Feature","properties":{%s},"geometry":{"type":%q,"coordinates":%s}}`
+	for east, expected := range map[float64][2]float64{0.04: {5.6, 1}, 0.3: {1.1, 0}} {
+		content := fmt.Appendf(nil, format, `"highway":"primary"`, "LineString", fmt.Sprintf("[[-0.01,0],[0,0],[%v,0]]", east))
+		content = fmt.Appendf(content, format, `"flooded":true`, "Point", fmt.Sprintf("[%v,0]", east))
+		layer := requireLayer(t, content, roadmap.Options{Bounds: "-0.02,-0.01,0.001,0.01"})
+		if s := layer.Summary; [2]float64{s.RoadKilometres, float64(s.ClosureCount)} != expected ||
+			len(layer.Notices)+s.ClosureCount != 1 {
+			t.Errorf("a road to %v gave %v and %q; expected %v km and closures, and a notice for one that is left out", east, s,
+				layer.Notices, expected)
+		}
 	}
 }
 
@@ -197,6 +212,7 @@ func TestWhatCannotBeReadIsRefused(t *testing.T) {
 		"is truncated or no shapefile":       changeShapefile("x/flood.SHP", shapes[:len(shapes)-1]),
 		"the .dbf file is truncated":         changeShapefile("x/Flood.dbf", table[:len(table)-10]),
 		"the archive has 2 layers":           changeShapefile("x/area_of_interest.shp", shapes),
+		"is a GeoPackage":                    []byte("SQLite format 3\x00"),
 		"send a .zip of them":                shapes,
 		"the archive has no .kml":            makeArchive(map[string][]byte{"photo.jpg": {1}}),
 		"a GroundOverlay is an image":        []byte("<kml><GroundOverlay><Icon><href>flood.png</href></Icon></GroundOverlay></kml>"),
@@ -207,6 +223,10 @@ func TestWhatCannotBeReadIsRefused(t *testing.T) {
 		expectRefusal(t, content, closuresRole, message)
 	}
 	requireLayer(t, changeShapefile("x/flood.prj", nil), roadmap.Options{Role: roadmap.RoleClosures, Ignore: []string{"crs"}})
+	const heights = `,VERTCS["EGM96_Geoid",VDATUM["EGM96_Geoid"],PARAMETER["Vertical_Shift",0.0],PARAMETER["Direction",1.0],UNIT["Meter",1.0]]`
+	requireLayer(t, changeShapefile("x/flood.prj", append(readFixture(t, "flood-degrees.prj"), heights...)), closuresRole)
+	const line = "<kml><Placemark><name>Ponte</name><LineString><coordinates>1,1 1,1.01</coordinates></LineString></Placemark></kml>"
+	expectRefusal(t, []byte(line), roadmap.Options{}, "could be roads or closures")
 	expectRefusal(t, changeShapefile("x/Flood.dbf", nil), roadmap.Options{}, "has no .dbf file")
 }
 
@@ -225,6 +245,18 @@ func TestClosuresAreComparedWithTheRoads(t *testing.T) {
 			!strings.Contains(err.Error(), message) {
 			t.Errorf("%v gave %v; expected %q", position, err, message)
 		}
+	}
+}
+
+func TestClosureFarFromTheMapIsRefused(t *testing.T) {
+	options := roadmap.Options{Roads: [][]byte{readFixture(t, "village.osm")}}
+	if _, err := roadmap.CompilePoint(19.6, 34.705, 200, options); err == nil ||
+		!strings.Contains(err.Error(), "check the signs") {
+		t.Errorf("a circle in the other hemisphere gave %v", err)
+	}
+	options.Ignore = []string{"bbox"}
+	if _, err := roadmap.CompilePoint(19.6, 34.705, 200, options); err != nil {
+		t.Errorf("with the answer, it gave %v", err)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 )
 
 // The messages and limits are those of https://wiki.openstreetmap.org/wiki/PBF_Format.
+// journal/checked-maps.md says why this file decodes them with protowire.
 const (
 	maxBlobHeaderSize = 64 << 10
 	maxBlobSize       = 32 << 20

@@ -18,6 +18,8 @@ var (
 	// datumPattern matches WGS 84, and the datums that source also accepts in GeoJSON, as ESRI and GDAL spell them.
 	datumPattern = regexp.MustCompile(`datum\["(d_)?(wgs_?(19)?84|world geodetic system 1984[a-z ]*|etrs_?(19)?89|european_terrestrial_reference_system_1989|` +
 		`north_american_(datum_)?1983|gda_?(1994|2020)|nzgd_2000|sirgas_2000|hartebeesthoek_?(19)?94)"`)
+	// verticalPattern matches what a compound system has beside its horizontal part.
+	verticalPattern  = regexp.MustCompile(`(?s)^compd_cs\["[^"]*",\s*|vert_?cs\[.*`)
 	parameterPattern = regexp.MustCompile(`parameter\["([a-z_0-9]+)",\s*([-+.0-9e]+)\]`)
 	unitPattern      = regexp.MustCompile(`unit\["[^"]*",\s*([-+.0-9e]+)`)
 )
@@ -28,6 +30,7 @@ type projection func(x, y float64) (longitude, latitude float64)
 // parseProjection reads the well-known text of a .prj file, or "" as WGS 84. It knows degrees, UTM and Web Mercator.
 func parseProjection(definition string) (projection, error) {
 	text := strings.ToLower(strings.TrimSpace(strings.TrimPrefix(definition, "\ufeff")))
+	text = verticalPattern.ReplaceAllString(text, "")
 	parameters := map[string]float64{}
 	for _, match := range parameterPattern.FindAllStringSubmatch(text, -1) {
 		parameters[match[1]], _ = strconv.ParseFloat(match[2], 64) // 0 if malformed

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// perturbationCount is the number of local searches. More gained nothing on 50 stops.
+	// perturbationCount is the number of local searches. More gained nothing on 50 stops (journal/rounds.md).
 	perturbationCount = 300
 	// minGain, in metres, keeps rounding from cycling the search.
 	minGain = 0.01

@@ -75,29 +75,47 @@ func (r *Reader) readCRS() error {
 	return fmt.Errorf(`the member "crs" is %.80q; expected WGS 84. Convert the file with `+"`ogr2ogr -t_srs EPSG:4326 NEW.geojson FILE`", name)
 }
 
+// geometry is the state of a GeoJSON geometry whose members are being read.
+type geometry struct {
+	typeName                 string
+	firstPart, firstPosition int
+	// depth is that of the coordinates, or -1 before them.
+	depth int
+}
+
 func (r *Reader) readGeometry(f *Feature) error {
 	if r.decoder.PeekKind() == 'n' {
 		return r.decoder.SkipValue()
 	}
-	var typeName string
-	firstPart, firstPosition, depth := len(f.Parts), len(f.positions), -1
-	err := r.readObject(func(name string) (err error) {
-		switch name {
-		case "type":
-			typeName, err = r.readScalar()
-		case "coordinates":
-			depth, err = r.readCoordinates(f, firstPart)
-		case "geometries":
-			err = r.readArray(func(int) error { return r.readGeometry(f) })
-		default:
-			err = r.readFeatureMember(f, name)
-		}
+	g := geometry{firstPart: len(f.Parts), firstPosition: len(f.positions), depth: -1}
+	err := r.readObject(func(name string) error { return r.readGeometryMember(f, &g, name) })
+	if err != nil {
 		return err
-	})
+	}
+	return g.finishParts(f)
+}
+
+func (r *Reader) readGeometryMember(f *Feature, g *geometry, name string) (err error) {
+	switch name {
+	case "type":
+		g.typeName, err = r.readScalar()
+	case "coordinates":
+		g.depth, err = r.readCoordinates(f, g.firstPart)
+	case "geometries":
+		err = r.readArray(func(int) error { return r.readGeometry(f) })
+	default:
+		err = r.readFeatureMember(f, name)
+	}
+	return err
+}
+
+// finishParts gives the parts of g the kind of its type.
+func (g *geometry) finishParts(f *Feature) error {
+	typeName, firstPart, firstPosition, depth := g.typeName, g.firstPart, g.firstPosition, g.depth
 	geometryType, isKnown := geometryTypes[strings.ToLower(typeName)]
 	switch {
-	case err != nil || strings.EqualFold(typeName, "GeometryCollection") && depth < 0:
-		return err
+	case strings.EqualFold(typeName, "GeometryCollection") && depth < 0:
+		return nil
 	case !isKnown:
 		return fmt.Errorf(`the geometry type is %.40q; expected Point, LineString, Polygon or a Multi form with "coordinates"`,
 			typeName)

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,27 +32,27 @@ func (r *Reader) readJSONDocuments(in *input) error {
 	return nil
 }
 
-// readJSONDocument reads a FeatureCollection, a Feature or an Overpass result. The members may come in any order.
+// readJSONDocument reads a FeatureCollection, a Feature, a geometry or an Overpass result. The members may come in any order.
 func (r *Reader) readJSONDocument(document *Feature) error {
 	document.Reset(Location{r.DocumentCount, -1})
-	var typeName string
+	bare := geometry{depth: -1}
 	var featureErr error
 	isCollection, featureCount := false, 0
-	err := r.readObject(func(name string) (err error) {
+	err := r.readObject(func(name string) error {
 		switch name {
 		case "features":
 			featureCount, featureErr = r.readFeatures(r.readFeature)
 		case "elements":
 			featureCount, featureErr = r.readFeatures(r.readElement)
-		case "type":
-			typeName, err = r.readScalar()
-			return err
 		default:
-			return r.readFeatureMember(document, name)
+			return r.readGeometryMember(document, &bare, name)
 		}
 		isCollection = true
 		return featureErr
 	})
+	if err == nil && bare.depth >= 0 {
+		err = bare.finishParts(document)
+	}
 	switch hasGeometry := len(document.Parts) > 0; {
 	case featureErr != nil:
 		return featureErr
@@ -63,7 +64,7 @@ func (r *Reader) readJSONDocument(document *Feature) error {
 		if err == nil {
 			return r.FinishDocument(document)
 		}
-	case !hasGeometry && !strings.EqualFold(typeName, "Feature"):
+	case !hasGeometry && !strings.EqualFold(bare.typeName, "Feature"):
 		err = errors.New(`it has no "features", "elements" or "geometry"; expected a FeatureCollection`)
 	default:
 		err = r.addGeoJSONFeature(document)
@@ -174,7 +175,7 @@ func (r *Reader) readProperty(f *Feature, key string) error {
 	case kind == '[':
 		var values []string
 		err := r.readElements(f, key, len(f.Tags), &values)
-		return errors.Join(err, f.AddTag(key, strings.Join(slices.Compact(values), ";")))
+		return cmp.Or(err, f.AddTag(key, strings.Join(slices.Compact(values), ";")))
 	}
 	value, err := r.readScalar()
 	if err != nil {

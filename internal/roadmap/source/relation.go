@@ -201,7 +201,7 @@ func (r *Reader) readMemberships() error {
 		if strings.HasPrefix(cmp.Or(item.Tags.GetValue("type"), "restriction"), "restriction") &&
 			r.Sink.NeedsRelation(item.Tags) {
 			r.osm.memberships = append(r.osm.memberships, item.Tags)
-			return errors.Join(err, r.countMembers(1))
+			return cmp.Or(err, r.countMembers(1))
 		}
 		return err
 	})
