@@ -170,7 +170,9 @@ func (c *checker) finish() (*Map, error) {
 		return layer.Graph == nil
 	})
 	for _, layer := range roadLayers {
-		c.hasClasses = c.hasClasses || layer.Graph.DecodedFlags&graph.HasClass != 0
+		c.hasClasses = c.hasClasses || slices.ContainsFunc(layer.Graph.Edges, func(e graph.Edge) bool {
+			return e.Flags&graph.HasClass != 0 && e.Suits != 0
+		})
 	}
 	excludedFlags := graph.Flags(0)
 	if c.hasClasses {
@@ -178,7 +180,7 @@ func (c *checker) finish() (*Map, error) {
 	}
 	c.applyRecords(len(roadLayers) > 0)
 	hasOwnRoads := slices.ContainsFunc(c.builder.Ways, func(way graph.Way) bool { return way.Flags&excludedFlags == 0 })
-	if len(roadLayers) == 1 && !hasOwnRoads && len(c.builder.Restrictions) == 0 && roadLayers[0].Graph.DecodedFlags&excludedFlags == 0 {
+	if len(roadLayers) == 1 && !hasOwnRoads && len(c.builder.Restrictions) == 0 && !c.hasTentativeEdges(roadLayers[0].Graph) {
 		m.Graph = roadLayers[0].Graph
 	} else {
 		m.Graph, err = c.buildGraph(roadLayers, excludedFlags)
@@ -202,6 +204,11 @@ func (c *checker) finish() (*Map, error) {
 	own := c.own // a pointer into c would retain the builder
 	m.layers[0], m.doubtList = &own, c.doubtList
 	return m, nil
+}
+
+// hasTentativeEdges reports whether g has lines that the classes of another layer have shown to be no roads.
+func (c *checker) hasTentativeEdges(g *graph.Graph) bool {
+	return c.hasClasses && slices.ContainsFunc(g.Edges, func(e graph.Edge) bool { return e.Flags&graph.IsTentative != 0 })
 }
 
 // buildGraph joins the roads of the text documents and of compiled layers, which only one layer of roads avoids.

@@ -66,12 +66,8 @@ func (d *Decoder) ReadBytes() []byte {
 
 // ReadDelta reads the result of AppendDelta.
 func (d *Decoder) ReadDelta(previous Position) Position {
-	return previous.AddDelta(d.ReadUint(), d.ReadUint())
-}
-
-// AddDelta adds the two varints of AppendDelta to p, after they have been read as unsigned.
-func (p Position) AddDelta(x, y uint32) Position {
-	return Position{p.Longitude + int32(x>>1^-(x&1)), p.Latitude + int32(y>>1^-(y&1))}
+	x, y := d.ReadUint(), d.ReadUint()
+	return Position{previous.Longitude + int32(x>>1^-(x&1)), previous.Latitude + int32(y>>1^-(y&1))}
 }
 
 // ReadDeltas appends the positions of AppendDeltas to positions.

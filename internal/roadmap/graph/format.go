@@ -179,62 +179,43 @@ func ReadLayer(input source.ByteSource) (*Layer, error) {
 }
 
 // topologyDecoder reads the topology through a window, because it is as large as the rest of a layer and not needed
-// afterwards. It decodes a window's varints in one loop, since a call for each would take most of a route's time.
+// afterwards.
 type topologyDecoder struct {
+	geo.Decoder
 	input         io.Reader
 	remainingSize int
 	sum           uint64
-	window        []byte
-	// numbers has the unread ones in buffer. The last varint of the window may lack the bits from partialShift on.
-	numbers, buffer            []uint32
-	partialValue, partialShift uint32
-	isInvalid                  bool
 }
 
+// The window has room for topologyWindowSize bytes after fewer than maxItemSize unread ones.
 const (
-	topologyWindowSize = 16 << 10
-	// maxItemLength is the number of varints of an edge with two new nodes.
-	maxItemLength = 9
+	topologyWindowSize = 64 << 10
+	maxItemSize        = 64
 )
 
-// fillWindow makes maxItemLength numbers readable. It appends as many zeros to those of the input.
+// fillWindow makes the next edge, box, barrier or number readable.
 func (d *topologyDecoder) fillWindow() {
-	if d.buffer == nil {
-		size := min(d.remainingSize, topologyWindowSize)
-		d.window, d.buffer = make([]byte, size), make([]uint32, size+2*maxItemLength)
+	if len(d.Data)-d.Offset >= maxItemSize || d.remainingSize == 0 {
+		return
 	}
-	for len(d.numbers) < maxItemLength {
-		window, numbers := d.window[:min(d.remainingSize, len(d.window))], d.buffer
-		count, value, shift := copy(numbers, d.numbers), d.partialValue, d.partialShift
-		_, err := io.ReadFull(d.input, window)
-		d.isInvalid = d.isInvalid || err != nil || len(window) == 0
-		for _, next := range window {
-			value |= uint32(next&0x7f) << (shift & 31)
-			if shift += 7; next < 0x80 {
-				numbers[count], value, shift = value, 0, 0
-				count++
-			}
-		}
-		if d.remainingSize -= len(window); d.remainingSize == 0 {
-			clear(numbers[count : count+maxItemLength])
-			count += maxItemLength
-		}
-		d.numbers, d.partialValue, d.partialShift, d.sum = numbers[:count], value, shift, updateChecksum(d.sum, window)
+	size := min(d.remainingSize, topologyWindowSize)
+	if d.Data == nil {
+		d.Data = make([]byte, 0, size+maxItemSize)
 	}
-}
-
-// readNumbers returns the next count numbers, which are at most maxItemLength.
-func (d *topologyDecoder) readNumbers(count int) (numbers []uint32) {
-	d.fillWindow()
-	numbers, d.numbers = d.numbers[:count], d.numbers[count:]
-	return numbers
+	unreadSize := copy(d.Data, d.Data[d.Offset:])
+	d.Data, d.Offset, d.remainingSize = d.Data[:unreadSize+size], 0, d.remainingSize-size
+	if _, err := io.ReadFull(d.input, d.Data[unreadSize:]); err != nil {
+		d.IsTruncated, d.remainingSize = true, 0
+	}
+	d.sum = updateChecksum(d.sum, d.Data[unreadSize:])
 }
 
 // readBelow returns the next number, or 0 if it is not below limit.
 func (d *topologyDecoder) readBelow(limit int) int {
-	value := d.readNumbers(1)[0]
+	d.fillWindow()
+	value := d.ReadUint()
 	if value >= uint32(limit) {
-		d.isInvalid = true
+		d.IsTruncated = true
 		return 0
 	}
 	return int(value)
@@ -248,25 +229,20 @@ func (d *topologyDecoder) decodeGraph() *Graph {
 		styles[index] = Style{Access(d.readBelow(int(FullAccess) + 1)), ProfileMask(d.readBelow(int(AllProfiles) + 1)),
 			Flags(d.readBelow(int(IsConnector))), int8(d.readBelow(256))}
 	}
-	if edgeCount == 0 || d.isInvalid {
+	if edgeCount == 0 || d.IsTruncated {
 		return nil
 	}
 	g := newGraph(nodeCount, edgeCount)
 	g.Edges, g.Positions, g.FirstArcs, g.Barriers = g.Edges[:edgeCount], g.Positions[:nodeCount], g.FirstArcs[:nodeCount],
 		g.Barriers[:nodeCount]
-	for _, style := range styles {
-		if style.Suits != 0 {
-			g.DecodedFlags |= style.Flags
-		}
-	}
 	if !d.decodeEdges(g, styles) {
 		return nil
 	}
 	leaves, previous := make([]geo.Box, countLeaves(edgeCount)), geo.Position{}
 	for index := range leaves {
-		numbers := d.readNumbers(4)
-		previous = previous.AddDelta(numbers[0], numbers[1])
-		leaves[index] = geo.Box{Low: previous, High: previous.AddDelta(numbers[2], numbers[3])}
+		d.fillWindow()
+		leaves[index] = d.ReadBox(previous)
+		previous = leaves[index].Low
 	}
 	g.index = newSpatialIndex(edgeCount, leaves)
 	for range d.readBelow(nodeCount + 1) {
@@ -285,7 +261,7 @@ func (d *topologyDecoder) decodeGraph() *Graph {
 			turn.Arcs[step] = Arc(d.readBelow(2 * edgeCount))
 		}
 	}
-	if d.isInvalid || len(d.numbers) != maxItemLength || d.remainingSize > 0 {
+	if d.IsTruncated || d.HasData() || d.remainingSize > 0 {
 		return nil
 	}
 	g.markTurns()
@@ -294,35 +270,34 @@ func (d *topologyDecoder) decodeGraph() *Graph {
 
 func (d *topologyDecoder) decodeEdges(g *Graph, styles []Style) (isValid bool) {
 	var previous geo.Position
-	nextNode, record, numbers, positions, firstArcs := uint32(0), uint32(0), d.numbers, g.Positions, g.FirstArcs
+	nextNode, record := uint32(0), uint32(0)
 	for index := range g.Edges {
-		if len(numbers) < maxItemLength {
-			d.numbers = numbers
-			d.fillWindow()
-			numbers = d.numbers
-		}
 		e := &g.Edges[index]
+		if len(d.Data)-d.Offset < maxItemSize {
+			d.fillWindow()
+		}
 		for end := range 2 {
-			distance := numbers[0]
+			distance := d.ReadUint()
 			node := nextNode - distance
-			if numbers = numbers[1:]; distance > nextNode || node >= uint32(len(positions)) {
+			if distance > nextNode || node >= uint32(len(g.Positions)) {
 				return false
 			}
 			if distance == 0 {
-				previous, numbers = previous.AddDelta(numbers[0], numbers[1]), numbers[2:]
-				positions[node], firstArcs[node] = previous, NoArc
+				previous = d.ReadDelta(previous)
+				g.Positions[node], g.FirstArcs[node] = previous, NoArc
 				nextNode++
 			}
-			e.Nodes[end], e.NextArcs[end], firstArcs[node] = int32(node), firstArcs[node], Arc(2*index+end)
+			e.Nodes[end], e.NextArcs[end], g.FirstArcs[node] = int32(node), g.FirstArcs[node], Arc(2*index+end)
 		}
-		if numbers[1] >= uint32(len(styles)) {
+		e.Length, e.record = d.ReadUint(), record
+		style := d.ReadUint()
+		if style >= uint32(len(styles)) {
 			return false
 		}
-		e.Length, e.Style, e.record = numbers[0], styles[numbers[1]], record
-		record, numbers = record+numbers[2], numbers[3:]
+		e.Style = styles[style]
+		record += d.ReadUint()
 	}
-	d.numbers = numbers
-	return int(nextNode) == len(positions)
+	return int(nextNode) == len(g.Positions)
 }
 
 // Validate refuses a layer on which a route could crash. A job omits it, because a layer is validated when it is published.

@@ -109,8 +109,6 @@ type Graph struct {
 	Barriers  []ProfileMask
 	// Turns are sorted by their arcs.
 	Turns []Turn
-	// DecodedFlags has, after ReadLayer, the flags of all edges that suit a profile.
-	DecodedFlags Flags
 
 	geometry []byte
 	// texts has pairs of a name and a note. The first pair is empty.
