@@ -72,7 +72,8 @@ func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, priority P
 		class := getSizeClass(ref)
 		e.queuedDownloads[class] = append(e.queuedDownloads[class], d)
 	}
-	if priority != Background {
+	d.priority = min(d.priority, priority)
+	if !priority.isBackground() {
 		d.priority = Foreground
 	}
 	d.selector.keepsSource = d.selector.keepsSource || priority == Relayed
@@ -186,8 +187,8 @@ func (e *Exchange) unsubscribe(d *download) {
 
 func (e *Exchange) sendAck(d *download, flags requestFlags) {
 	message := request{id: d.id, flags: flags | flagSubscribe, ref: d.ref}
-	if d.priority == Background {
-		message.flags |= flagBackground
+	if d.priority.isBackground() {
+		message.flags |= flagBackground | requestFlags(min(d.priority-Background, maxRank))<<rankShift
 	}
 	if d.target != nil {
 		message.stream, message.received = d.target.stream.id, d.target.stream.present
@@ -207,7 +208,7 @@ func (e *Exchange) pollSources(d *download) {
 		return
 	}
 	path := e.probeSource(d)
-	d.selector.isBackground = d.priority == Background
+	d.selector.isBackground = d.priority.isBackground()
 	e.stalls.demoteSources(d.selector.sources, e.now)
 	current := d.selector.current
 	avoidedUntil := current.avoidedUntil

@@ -43,11 +43,15 @@ type Priority uint8
 const (
 	// Foreground is for a blob that a job or a client waits for.
 	Foreground Priority = iota
-	// Background is for an additional copy of a blob.
-	Background
 	// Relayed is like Foreground, but its download leaves a source only if that fails, because a faster one may be behind a backhaul.
 	Relayed
+	// Background is for an additional copy of a blob. Background plus a rank of up to maxRank lets the lower ranks go first.
+	Background
 )
+
+const maxRank = 15
+
+func (p Priority) isBackground() bool { return p >= Background }
 
 // Link sends authenticated datagrams without any delivery guarantee.
 type Link interface {

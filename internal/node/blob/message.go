@@ -58,11 +58,11 @@ type streamID struct {
 type requestFlags uint8
 
 const (
-	flagSubscribe   requestFlags = 1 << iota // send the missing chunks
-	flagPoll                                 // reply with a status
-	flagSample                               // echo and minDelay are set
-	flagBackground                           // the download has Background priority
-	allRequestFlags = flagSubscribe | flagPoll | flagSample | flagBackground
+	flagSubscribe  requestFlags = 1 << iota // send the missing chunks
+	flagPoll                                // reply with a status
+	flagSample                              // echo and minDelay are set
+	flagBackground                          // the download has Background priority
+	rankShift      = iota                   // The remaining bits hold the rank of a background download.
 )
 
 // request carries the whole state of a receiver. The same idempotent message
@@ -231,7 +231,7 @@ func decodeRequest(id transferID, data []byte) (message *request, isValid bool) 
 		minDelay: timestamp(byteOrder.Uint32(data[54:])),
 	}
 	start, words := int(data[58]), data[requestHeaderSize:]
-	if message.flags&^allRequestFlags != 0 || message.ref.Size == 0 || message.ref.Size > MaxSize ||
+	if message.ref.Size == 0 || message.ref.Size > MaxSize ||
 		len(words)%8 != 0 || start+len(words)/8 > chunkSetWordCount {
 		return nil, false
 	}

@@ -23,7 +23,7 @@ func (r *messageRecorder) handleCancel(_ *model.Peer, message cancel)    { r.mes
 
 // listSampleMessages includes the largest message of each kind.
 func listSampleMessages(ref model.BlobRef) []encodable {
-	sparse := &request{id: 1, flags: allRequestFlags, ref: ref, stream: streamID{size: ref.Size}, echo: 5, minDelay: 6}
+	sparse := &request{id: 1, flags: flagSubscribe | flagPoll | flagSample | flagBackground | maxRank<<rankShift, ref: ref, stream: streamID{size: ref.Size}, echo: 5, minDelay: 6}
 	sparse.received.add(1)
 	sparse.received.add(countChunks(MaxSize) - 1)
 	dense := &request{id: 1, flags: flagSubscribe, ref: ref}

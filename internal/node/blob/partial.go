@@ -24,7 +24,7 @@ type partialStream struct {
 
 // keepPartialStream takes over the target of d, unless the limits are reached.
 func (e *Exchange) keepPartialStream(d *download) {
-	isCheapToRepeat := d.priority != Background && !d.isResumed && d.selector.chunkPoll < minPartialPolls
+	isCheapToRepeat := !d.priority.isBackground() && !d.isResumed && d.selector.chunkPoll < minPartialPolls
 	if d.target == nil || isCheapToRepeat || len(e.partials) == maxPartialCount {
 		return
 	}

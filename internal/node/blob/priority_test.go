@@ -78,6 +78,23 @@ func TestOriginSendsEachBackgroundBlobOnceFirst(t *testing.T) {
 	})
 }
 
+func TestOriginSendsTheRarestBlobsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newTestNetwork(t, 17, fieldLink, 1)
+		origin, receivers := devices[0], devices[1:]
+		var refs []model.BlobRef
+		for index, receiver := range receivers {
+			refs = append(refs, origin.put(makeRandomBytes(1<<20, byte(index))))
+			receiver.exchange.Fetch(refs[index:], []model.Peer{origin.peer}, Background+Priority(maxRank-index), func(error) {})
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(5500 * time.Millisecond) // The uplink needs 4 s for the four uploads that have begun and the last four, and 8 s for all.
+		requireStoredBlobs(t, receivers[12:], func(index int) model.BlobRef { return refs[12+index] })
+		time.Sleep(6 * time.Second)
+		requireStoredBlobs(t, receivers, func(index int) model.BlobRef { return refs[index] })
+	})
+}
+
 // An origin that is destroyed loses its unfinished uploads. With one at a time, that is under two blobs, retransmissions included.
 func TestKnownBugParallelCopiesLeaveSeveralOutputsUnfinished(t *testing.T) {
 	var violation error

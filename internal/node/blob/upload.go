@@ -57,7 +57,8 @@ type upload struct {
 	ref          model.BlobRef
 	expiresAt    time.Duration
 	isBackground bool
-	// deferredUntil is the time until which enqueueUpload lets other uploads overtake this one.
+	// Until deferredUntil, enqueueUpload lets background uploads of a lower order overtake this one.
+	order         int
 	deferredUntil time.Duration
 
 	source   *sharedStream // nil until the upload has had a slot and there is a stream
@@ -146,7 +147,7 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		u = &upload{key: key, path: e.obtainReceiverPath(from.Device), ref: message.ref, controller: delayController{window: e.chooseInitialWindow(message.ref)}}
 		e.uploads[key] = u
 		u.isBackground = message.flags&flagBackground != 0
-		e.enqueueUpload(u)
+		e.enqueueUpload(u, int(message.flags>>rankShift))
 	}
 	if u.ref != message.ref {
 		return

@@ -43,6 +43,9 @@ func (e *UnconfirmedFailureError) Error() string {
 	return fmt.Sprintf("the job or the device failed: %.200s", e.Outcome.Stderr)
 }
 
+// MaxFetchRank is the highest rank of a background fetch.
+const MaxFetchRank = 15
+
 // Host provides everything but storage.
 type Host interface {
 	// Now returns the time on a monotonic clock with an arbitrary origin.
@@ -63,8 +66,9 @@ type Host interface {
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
 	// FetchRelayedBlob is like FetchBlobs, but its transfer leaves a source only if that fails, and never for a faster one.
 	FetchRelayedBlob(ref model.BlobRef, sources []model.Peer, done func(error))
-	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first.
-	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
+	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first,
+	// and then for up to 30 s those of a lower rank. The rank, from 0 to MaxFetchRank, is about the number of copies that exist.
+	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, rank int, done func(error)) (cancel func())
 	// GetUploadProgress returns the largest share of the blob, from 0 to 1, that a current receiver has acknowledged.
 	GetUploadProgress(ref model.BlobRef) float64
 	// HasDiskSpace reports whether the device can store new jobs.

@@ -264,7 +264,7 @@ func (d *testDevice) ClaimRepairSpace(_ int, canUseReserve bool) bool {
 	return !d.isDiskFull || canUseReserve && !d.isReserveUsed
 }
 
-func (d *testDevice) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+func (d *testDevice) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, _ int, done func(error)) (cancel func()) {
 	return d.FetchBlobs(refs, sources, done)
 }
 

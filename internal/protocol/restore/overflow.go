@@ -159,7 +159,7 @@ func (r *Restorer) fetchOverflowCopy(output wire.JobOutput, holders []model.Peer
 		return
 	}
 	fetches.outputs[output], fetches.size = struct{}{}, fetches.size+size
-	r.env.Host.FetchBlobsInBackground([]model.BlobRef{output.Ref}, holders, func(err error) {
+	r.env.Host.FetchBlobsInBackground([]model.BlobRef{output.Ref}, holders, 0, func(err error) {
 		delete(fetches.outputs, output)
 		fetches.size -= size
 		if err == nil {

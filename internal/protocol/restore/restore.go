@@ -27,7 +27,7 @@ const (
 	minRestoreDelay = 500 * time.Millisecond
 	maxRestoreDelay = 10 * time.Minute
 	// retryRank puts a pass that is likely to fail behind all others.
-	retryRank = model.MaxGroupSize
+	retryRank = machine.MaxFetchRank + 1
 	// hashMultiplier is 2⁶⁴ divided by the golden ratio.
 	hashMultiplier = 0x9e3779b97f4a7c15
 )
@@ -49,9 +49,9 @@ type Restorer struct {
 	records Records
 
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
-	shards     map[model.Shard]*shardRestore
-	queues     [restoreQueueCount]restoreQueue
-	startTimer machine.Timer
+	shards                  map[model.Shard]*shardRestore
+	queues                  [restoreQueueCount]restoreQueue
+	startTimer, censusTimer machine.Timer
 	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
 	formerHolders map[model.Shard][]model.Peer
 
@@ -97,14 +97,16 @@ type shardRestore struct {
 	timer          machine.Timer
 	pass           *restorePass   // nil between passes
 	missing        MissingOutputs // after the latest pass
+	// completeHolders have reported that they have all blobs of the shard, oldest first.
+	completeHolders []model.DeviceID
+	nextCensusAt    time.Duration
 }
 
 // MissingOutputs counts the committed outputs that could not be fetched. AwaitingSpaceCount of them did not fit on the disk.
 type MissingOutputs struct{ Count, AwaitingSpaceCount int }
 
 type restorePass struct {
-	// rank orders the passes, the lowest first. It is this device's position in the group: the members share their
-	// sources, so each output gets a first new copy before any gets a second.
+	// rank orders the passes, the lowest first. It is the result of getRank, or retryRank.
 	rank            int
 	cursor          blobCursor
 	hasUntriedBlobs bool
@@ -305,18 +307,11 @@ func (r *Restorer) OnViewInstalled() {
 			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
 			r.requestPass(s)
 			if s.pass != nil {
-				s.pass.rank = r.getRank(shard)
+				s.pass.rank = r.getRank(s)
 			}
 		}
 	}
-	for index := range r.queues {
-		slices.SortStableFunc(r.queues[index].scanning, func(left, right *shardRestore) int { return left.pass.rank - right.pass.rank })
-	}
-}
-
-// getRank is negative outside the group, where a pass fetches nothing.
-func (r *Restorer) getRank(shard model.Shard) int {
-	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device)
+	r.rankPasses()
 }
 
 // insertShard adds s behind the shards of its rank.
@@ -330,7 +325,7 @@ func (r *Restorer) requestPass(s *shardRestore) {
 	if s.pass != nil {
 		s.pass.isOutdated = true
 	} else if r.env.View != nil {
-		r.env.AdvanceTimer(&s.timer, 0, func() { r.startPass(s, r.getRank(s.shard)) })
+		r.env.AdvanceTimer(&s.timer, 0, func() { r.startPass(s, r.getRank(s)) })
 	}
 }
 
@@ -342,6 +337,9 @@ func (r *Restorer) startPass(s *shardRestore, rank int) {
 		q = &r.queues[s.sources[0].Device[0]%restoreQueueCount]
 	}
 	q.insertShard(s)
+	if rank != retryRank {
+		r.scheduleCensus()
+	}
 	r.env.AdvanceTimer(&r.startTimer, 0, r.startRestores) // The passes of one step start in the order of their ranks.
 }
 
@@ -462,7 +460,7 @@ func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []mode
 	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
 	s.pass.activeCount++
 	isCommitted := s.pass.cursor.isPastPending
-	r.env.Host.FetchBlobsInBackground(refs, r.listSources(s, refs[0]), func(err error) {
+	r.env.Host.FetchBlobsInBackground(refs, r.listSources(s, refs[0]), max(0, r.getRank(s)), func(err error) {
 		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil

@@ -67,5 +67,5 @@ func (r *Restorer) FetchRemoteCopy(output wire.JobOutput, done func(isFetched bo
 		return
 	}
 	holders := r.listPresentPeers(r.findOutputSearch(output).holders)
-	r.env.Host.FetchBlobsInBackground([]model.BlobRef{output.Ref}, holders, func(err error) { done(err == nil) })
+	r.env.Host.FetchBlobsInBackground([]model.BlobRef{output.Ref}, holders, 0, func(err error) { done(err == nil) })
 }

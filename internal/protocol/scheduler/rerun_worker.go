@@ -110,11 +110,12 @@ func (s *Scheduler) fetchRerunBlobs(r *servedRerun) {
 		enqueue(nil)
 		return
 	}
-	fetchBlobs := s.env.Host.FetchBlobs
+	sources := slices.Insert(s.register.ListSources(model.HashJobID(job.ID), nil), 0, *r.requester)
 	if r.request.Purpose == model.RerunSpotCheck {
-		fetchBlobs = s.env.Host.FetchBlobsInBackground
+		r.cancel = s.env.Host.FetchBlobsInBackground(missing, sources, machine.MaxFetchRank, enqueue)
+	} else {
+		r.cancel = s.env.Host.FetchBlobs(missing, sources, enqueue)
 	}
-	r.cancel = fetchBlobs(missing, slices.Insert(s.register.ListSources(model.HashJobID(job.ID), nil), 0, *r.requester), enqueue)
 }
 
 func (e *executor) handleRerunPoll(from *model.Peer, poll *wire.RerunPoll) {

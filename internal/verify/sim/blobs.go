@@ -18,6 +18,8 @@ const (
 	sourceTrialDelay = time.Second
 	// maxForegroundRunLength leaves background transfers a quarter of a contended uplink.
 	maxForegroundRunLength = 3
+	// maxDeferralTime is how long later background transfers may overtake one of a higher rank.
+	maxDeferralTime = 30 * time.Second
 )
 
 var errBlobUnavailable = errors.New("no reachable source holds the blob")
@@ -75,6 +77,7 @@ type blobFetch struct {
 	isCanceled   bool
 	hasFailed    bool // a blob has had no source, and was removed from refs
 	isBackground bool
+	rank         int
 }
 
 // blobTransfer copies one blob. Concurrent fetches of that blob share it.
@@ -83,6 +86,7 @@ type blobTransfer struct {
 	receiver *process
 	ref      model.BlobRef
 	fetches  []*blobFetch
+	queuedAt time.Duration
 	// startedAt and endsAt are set once the source sends.
 	startedAt, endsAt time.Duration
 }
@@ -100,8 +104,8 @@ func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done fu
 	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done})
 }
 
-func (p *process) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
-	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done, isBackground: true})
+func (p *process) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, rank int, done func(error)) (cancel func()) {
+	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done, isBackground: true, rank: rank})
 }
 
 // FetchRelayedBlob skips the sources that are still fetching, because simulated transfers are not pipelined.
@@ -150,9 +154,18 @@ func (p *process) continueFetch(fetch *blobFetch) {
 	}
 }
 
+func (t *blobTransfer) overtakes(other *blobTransfer) bool {
+	return t.isBackground() && other.isBackground() && t.fetches[0].rank < other.fetches[0].rank && t.queuedAt < other.queuedAt+maxDeferralTime
+}
+
 func (t *blobTransfer) enqueue() {
 	sender := t.source.slot
-	sender.blobQueue = append(sender.blobQueue, t)
+	t.queuedAt = t.receiver.simulation.now
+	index := len(sender.blobQueue)
+	for index > 1 && t.overtakes(sender.blobQueue[index-1]) {
+		index--
+	}
+	sender.blobQueue = slices.Insert(sender.blobQueue, index, t)
 	if len(sender.blobQueue) == 1 {
 		t.receiver.simulation.sendNextBlob(sender)
 	}
