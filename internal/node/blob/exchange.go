@@ -104,7 +104,9 @@ type Exchange struct {
 	stalls             stallHistory
 	canceledUploads    []uploadKey
 	sendingCount       int
-	backgroundCount    int
+	// backgroundSenders holds the large background uploads that have a slot and chunks to send, oldest first.
+	backgroundSenders []*upload
+	backgroundCount   int
 }
 
 // inbox holds the input of one iteration of the event loop.
