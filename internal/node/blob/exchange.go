@@ -104,9 +104,7 @@ type Exchange struct {
 	stalls             stallHistory
 	canceledUploads    []uploadKey
 	sendingCount       int
-	// backgroundSenders holds the large background uploads that have a slot and chunks to send, oldest first.
-	backgroundSenders []*upload
-	backgroundCount   int
+	backgroundCount    int
 }
 
 // inbox holds the input of one iteration of the event loop.

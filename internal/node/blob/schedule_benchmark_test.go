@@ -12,8 +12,8 @@ func TestScheduleTmp(t *testing.T) {
 	far, jittery := fieldLink, fieldLink
 	far.delay, jittery.jitter = 150*time.Millisecond, 25*time.Millisecond
 	for _, c := range []struct {
-		name         string
-		uplink       linkProfile
+		name string
+		uplink linkProfile
 		limitedCount int
 		downlinkRate float64
 	}{{"field", fieldLink, 0, 0}, {"2slow", fieldLink, 2, 2e6}, {"80/20", fieldLink.withRate(80e6), 12, 20e6}, {"300ms", far, 0, 0}, {"2mbit", fieldLink.withRate(2e6), 0, 0}, {"jitter", jittery, 0, 0}} {
@@ -26,9 +26,7 @@ func TestScheduleTmp(t *testing.T) {
 				origin, refs := devices[0], map[*testDevice][]model.BlobRef{}
 				for index, d := range devices[1:] {
 					if index%6 == 1 && c.limitedCount == 2 || c.limitedCount == 12 {
-						d.configure(func() {
-							d.downlink = &bottleneck{profile: linkProfile{bitsPerSecond: c.downlinkRate, maxQueueDelay: time.Second}}
-						})
+						d.configure(func() { d.downlink = &bottleneck{profile: linkProfile{bitsPerSecond: c.downlinkRate, maxQueueDelay: time.Second}} })
 					}
 					refs[d] = startBackgroundFetches(d, origin, 4)
 					time.Sleep(time.Millisecond)
@@ -38,22 +36,12 @@ func TestScheduleTmp(t *testing.T) {
 					time.Sleep(period)
 					count := 0
 					for d, list := range refs {
-						for _, ref := range list {
-							if d.store.Has(ref) {
-								count++
-							}
-						}
-						d.configure(func() {
-							if d.downlink != nil {
-								maxQueue = max(maxQueue, max(0, time.Until(d.downlink.busyUntil))-c.uplink.delay)
-							}
-						})
+						for _, ref := range list { if d.store.Has(ref) { count++ } }
+						d.configure(func() { if d.downlink != nil { maxQueue = max(maxQueue, max(0, time.Until(d.downlink.busyUntil))-c.uplink.delay) } })
 					}
 					maxUplinkQueue = max(maxUplinkQueue, origin.getQueueDelay())
 					meanSum += float64(count) / 600 / seedCount
-					if step == 599 {
-						lastSum += float64(count) / seedCount
-					}
+					if step == 599 { lastSum += float64(count) / seedCount }
 				}
 			})
 		}

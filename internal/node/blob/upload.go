@@ -74,7 +74,6 @@ type upload struct {
 	timerStart         time.Duration // of the retransmission timer
 	timeoutCount       int           // consecutive retransmission timeouts
 	chunksSinceAckNow  int
-	hasBegun           bool
 }
 
 type sentChunk struct {
@@ -162,7 +161,7 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		u.setStreamID(message.stream)
 	}
 	if u.streamID == message.stream {
-		u.processAck(message, e.now, e.getQueueShare(u))
+		u.processAck(message, e.now, e.sendingCount)
 	}
 }
 
@@ -191,7 +190,6 @@ func (e *Exchange) handleCancel(from *model.Peer, message cancel) {
 
 func (e *Exchange) removeUpload(u *upload) {
 	e.releaseStream(u.source)
-	e.removeBackgroundSender(u)
 	delete(e.uploads, u.key)
 	e.mutex.Lock()
 	delete(e.uploadProgress, u)
@@ -208,12 +206,12 @@ func (u *upload) setStreamID(id streamID) {
 
 // processAck removes the acknowledged chunks from inFlight, and declares lost
 // those that a much later chunk has overtaken (RACK, RFC 8985).
-func (u *upload) processAck(message *request, now time.Duration, queueShare float64) {
+func (u *upload) processAck(message *request, now time.Duration, flowCount int) {
 	u.acked.addAll(&message.received)
 	u.covered.addAll(&message.received)
 	age := time.Duration(makeTimestamp(now)-message.echo) * time.Microsecond
 	hasSample := message.flags&flagSample != 0 && age < maxRoundTrip
-	f := feedback{now: now, sentAt: now - age, minDelay: message.minDelay, queueShare: queueShare}
+	f := feedback{now: now, sentAt: now - age, minDelay: message.minDelay, flowCount: max(flowCount, 1)}
 	lossCutoff := f.sentAt - u.controller.roundTrip.getReorderWindow()
 	u.inFlight = slices.DeleteFunc(u.inFlight, func(sent sentChunk) bool {
 		switch {
@@ -358,15 +356,8 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 	for {
 		first, isFound := source.present.findFirstNotIn(&u.covered)
 		if !isFound {
-			if u.covered.countNotIn(&chunkSet{}) == countChunks(source.id.size) {
-				e.removeBackgroundSender(u)
-			}
 			return nil
 		}
-		if !u.hasBegun && u.isBackground && getSizeClass(u.ref) == 1 {
-			e.addBackgroundSender(u)
-		}
-		u.hasBegun = true
 		if e.now >= u.baseDelayExpiresAt {
 			e.probeBaseDelay(u)
 		}
