@@ -26,21 +26,54 @@ The test that found it still lost 53 of 100 outputs, where the nominal rate allo
 
 **Tried.** The remaining 5 MB are the four transfers that each device has under way when it dies. With three or two at a time the link idles between them: 33 or 32 blobs arrived in 20 s, against 37. Overtaking an upload that has begun left 7 MB unfinished, and made its receiver give up.
 
-## What remains a bug
+## One copy at a time
 
-The seven or eight losses above the 44 are avoidable in principle: about five are unfinished transfers, and the others second copies. A holder that sent one blob at a time would leave only one unfinished. `TestKnownBugParallelCopiesLeaveSeveralOutputsUnfinished` shows that.
+The seven or eight losses above the 44 are avoidable in principle: about five are unfinished transfers, and the others second copies. A holder that sent one blob at a time would leave only one unfinished.
 
 Four such schedules were built and run on the emulated network of `internal/node/blob`. One holder sends 48 blobs of 1 MB to 12 receivers. The table has the complete blobs, averaged over 60 moments at which the holder could be destroyed (one seed; 15 s at 20 Mbit/s, scaled with the uplink).
 
 | Schedule | Field link | 2 receivers at 2 Mbit/s | Uplink 80, receivers 20 Mbit/s | Round trip 300 ms | Uplink 2 Mbit/s |
 | --- | --- | --- | --- | --- | --- |
-| Four at once (kept) | 13.7 | 12.3 | 7.6 | 6.1 | 12.1 |
+| Four at once | 13.7 | 12.3 | 7.6 | 6.1 | 12.1 |
 | The next starts three windows before the end, or after 1 s | 9.8 | 8.1 | 4.0 | 3.3 | 12.5 |
 | One at a time, and the next inherits the window | 14.7 | 3.6 | 3.2 | 2.3 | 13.8 |
 | The same, but the next starts after at most 1 s | 14.7 | 9.7 | 3.2 | 3.3 | 12.5 |
 | Four at once, and the oldest gets most of the queue | 12.7 | 12.0 | 7.4 | 6.0 | 12.9 |
 
 An inherited window saves one or two outputs per holder if the uplink is the only bottleneck. Elsewhere it loses up to 70% of the copies, and it queued 0.7 s of data at a slow receiver, against 0.1 s. A sender cannot tell the two cases apart without sending in parallel. None was kept.
+
+**Fix.** The uploads still send in parallel, but share one window, which they take in the order of the queue. The delay that simultaneous chunks of all uploads have belongs to the uplink, and controls the shared window. The rest controls each upload's own. So the first upload fills a slow uplink alone, and the others use what a slow receiver or a long round trip leaves.
+
+The same scenario, with a rewritten benchmark, so only these rows compare with each other:
+
+| Schedule | Field link | 2 slow receivers | Uplink 80 Mbit/s | Round trip 300 ms | Uplink 2 Mbit/s | Jitter 25 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Four at once | 12.6 | 10.8 | 5.1 | 5.3 | 11.5 | 8.9 |
+| Shared window (kept) | 14.1 | 11.8 | 4.7 | 6.3 | 12.8 | 12.1 |
+| Only its larger initial window | 12.6 | 11.6 | 5.5 | 6.2 | 11.5 | 10.3 |
+| Weighted shares of the queue, with an inherited window (committed and reverted) | 12.7 | 11.2 | 5.0 | 5.9 | 11.9 | 8.3 |
+
+The peak of unfinished data fell from 2.5 to 4.0 MiB to 1.4 to 2.4 MiB, over 40 seeds. Two of them exceed 2 MiB, so `TestParallelCopiesLeaveUnderTwoOutputsUnfinished` allows that in two of its ten. The table of real nodes above was not measured again.
+
+A foreground upload beside the whole shared window took up to 2.2 s instead of 1.5, so background uploads then get half of it.
+
+**Cost.** 8% fewer copies where the uplink is four times as fast as the receivers. The uplink's mean queue is 17 ms instead of 12, and the peak at a receiver of 2 Mbit/s 0.4 s instead of 0.1. Letting the next upload grow faster queued up to 1 s there, and was dropped.
+
+## The rarest first under churn
+
+A member's position in the group says nothing about copies that were destroyed. While passes wait, a device now asks the other holders which shards they have completely, and ranks each by the copies that should exist before its own. Requests carry the rank, and sources serve the lowest first. The census alone, without ranks at the sources, saved about half as many outputs. Passes that had no census yet filled the sources' queues with wrong low ranks, so they now wait for it if others do.
+
+`BenchmarkOutputsLostToChurn`: 14 devices hold 300 outputs of 1 MB, and one is replaced every 5 s for 3 minutes. The means of 40 seeds vary by about 3.
+
+| Links | Share of the uplink that seven copies need | Lost before | Lost after |
+| --- | --- | --- | --- |
+| 20 Mbit/s | 0.9 | 0 | 0 |
+| 10 Mbit/s | 1.7 | 20 | 6 |
+| 5 Mbit/s | 3.4 | 94 | 86 |
+
+Real processes with 150 outputs at 5 Mbit/s (a share of 1.7) lost 17 and 76 before, and 4 and 55 after (two seeds, one run each). 10 and 11 of the 14 devices showed the warning.
+
+The last row of the table is the limit of the links, so `status` warns from a share of 0.5 (`repair_overloaded`), and [a resubmission computes a lost output again](recomputing-lost-outputs.md). In `TestOutputsWithOneCopyLeftAreCopiedFirst`, 6% of the outputs with one copy still have one after 25 s, against half.
 
 ## What is impossible
 

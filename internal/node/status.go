@@ -91,6 +91,7 @@ type Status struct {
 	HasDiskSpace    bool
 	FreeDiskBytes   int64 // available to new jobs
 	Uptime          time.Duration
+	UplinkRate      int64 // in bytes of blobs per second, or 0 until it is measured
 	// JoinError says why a device that is not a member has failed to join so far.
 	JoinError string
 	// Paths is what probes have found, and LookupFailures has the errors of the Config.Peers that do not resolve.
@@ -173,6 +174,7 @@ func (n *Node) GetStatus() Status {
 	status.Superseded = listSupersededOutcomes(n.directory)
 	status.MissesRestores = d.loaded.LacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
+	status.UplinkRate = d.exchange.GetUplinkRate()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.RunningJobs, status.IsAcceptingJobs = int(d.runningCount.Load()), !n.isRejectingJobs.Load()
 	status.HasDiskSpace, status.FreeDiskBytes = freeSize > 0, max(freeSize, 0)

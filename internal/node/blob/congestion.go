@@ -85,7 +85,7 @@ type feedback struct {
 	minDelay   timestamp     // the lowest one-way delay, plus the offset between the two clocks
 	ackedCount int
 	lostCount  int
-	flowCount  int // the number of uploads that this device is sending
+	queueShare float64 // of targetQueuedChunks, which the uploads of this device divide
 }
 
 // delayController sizes an upload's window so that a constant number of its
@@ -207,7 +207,7 @@ func (c *delayController) countLoss(f feedback) {
 func (c *delayController) finishRound(f feedback) {
 	c.queueDelay = c.getQueueDelay(c.roundMinDelay.value)
 	chunksPerSecond := c.window / (c.roundTrip.minimum + c.queueDelay).Seconds()
-	target := min(targetQueuedChunks/float64(f.flowCount), minQueuedChunks+chunksPerSecond*maxQueueDelay.Seconds())
+	target := min(targetQueuedChunks*f.queueShare, minQueuedChunks+chunksPerSecond*maxQueueDelay.Seconds())
 	change := (target - chunksPerSecond*c.queueDelay.Seconds()) / 2
 	c.emptyRoundCount++
 	if c.queueDelay >= minQueueDelay {

@@ -99,8 +99,9 @@
 // Copies of committed outputs and other restored blobs are background transfers. All others are
 // foreground transfers: a write, a run, a catch-up or a client waits for them. While a sender has a
 // foreground upload of a size class, background uploads get at most a quarter of that class's slots.
-// A background upload overtakes those that have not begun and whose blob another device has requested
-// before, for up to 30 s, so an uplink carries each blob once before it repeats one.
+// A background fetch has a rank, which is lower for a rarer blob. Its upload overtakes those that have
+// not begun and have a higher rank, or the same rank and a blob that another device has requested
+// before. So an uplink carries each blob once before it repeats one. An upload is overtaken for at most 60 s.
 // Queued foreground downloads start first. A download moves to the foreground when a foreground fetch
 // shares it or a foreground receiver subscribes to it.
 //
@@ -110,6 +111,10 @@
 // chunks in the bottleneck's queue (8 ms at 20 Mbit/s), and fewer on slow links. Chunks are paced. Loss
 // up to 15% is retransmitted without slowing down; more shrinks the window. Uploads that share a
 // bottleneck pause briefly, so that a new one can measure the empty path.
+//
+// Large background uploads also share one window, which they take in the order of the queue. If the uplink
+// is the bottleneck, they therefore finish one after another, and a holder's loss usually wastes under two.
+// Beside a large foreground upload they get half of that window.
 //
 // Small blobs end before that control converges. Those to one receiver share a window, which shrinks
 // while the round trip is 250 ms above its minimum, and an estimate of the round trip. For foreground
@@ -140,9 +145,9 @@
 // subscription ID. A stream is 8 bytes: its size, and its CRC-32 if it is compressed. A stream shorter
 // than its blob is compressed.
 //
-//   - 0 request: flags (1: subscribe, poll, has sample, background), digest (32), size (4), stream (8),
-//     echoed send time (4), lowest one-way delay (4), count of leading full bitmap words (1), further
-//     words of received chunks (8 each)
+//   - 0 request: flags (1: subscribe, poll, has sample, background, 4 bits of rank), digest (32), size (4),
+//     stream (8), echoed send time (4), lowest one-way delay (4), count of leading full bitmap words
+//     (1), further words of received chunks (8 each)
 //   - 1 status: state (1; the top bit means stalled), upload count (1), receive rate class (1),
 //     upstream device ID prefixes (4 each)
 //   - 2 chunk, 3 chunk to acknowledge at once: stream (8), send time in µs (4), index (2), data (1,136,

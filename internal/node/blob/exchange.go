@@ -75,6 +75,7 @@ type Exchange struct {
 	startTime                time.Time
 	pendingCount             atomic.Int32
 	sentBytes, receivedBytes atomic.Uint64
+	uplinkRate               rateMeter
 	workerSlots              chan struct{}
 	goroutines               sync.WaitGroup
 	wakeup                   chan struct{}
@@ -104,6 +105,7 @@ type Exchange struct {
 	stalls             stallHistory
 	canceledUploads    []uploadKey
 	sendingCount       int
+	sharedWindow       sharedWindow
 	backgroundCount    int
 }
 

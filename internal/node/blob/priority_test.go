@@ -1,13 +1,11 @@
 package blob
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // startBackgroundFetches makes receiver fetch count new blobs of 1 MiB from origin.
@@ -96,30 +94,57 @@ func TestOriginSendsTheRarestBlobsFirst(t *testing.T) {
 }
 
 // An origin that is destroyed loses its unfinished uploads. With one at a time, that is under two blobs, retransmissions included.
-func TestKnownBugParallelCopiesLeaveSeveralOutputsUnfinished(t *testing.T) {
-	var violation error
+// A lost last chunk lets the next upload catch up in about one run of 20. With equal shares, every run exceeds the limit.
+func TestParallelCopiesLeaveUnderTwoOutputsUnfinished(t *testing.T) {
+	const maxUnfinishedSize, seedCount, maxExcessCount = 2 << 20, 10, 2
+	var excessSizes []uint64
+	for seed := range uint64(seedCount) {
+		synctest.Test(t, func(t *testing.T) {
+			if size := measurePeakUnfinishedSize(newTestNetwork(t, 9, fieldLink, seed)); size > maxUnfinishedSize {
+				excessSizes = append(excessSizes, size)
+			}
+		})
+	}
+	if len(excessSizes) > maxExcessCount {
+		t.Errorf("in %d of %d runs, over %d sent bytes belonged to no stored blob: %v", len(excessSizes), seedCount, maxUnfinishedSize, excessSizes)
+	}
+}
+
+// measurePeakUnfinishedSize has each other device fetch one blob from devices[0].
+func measurePeakUnfinishedSize(devices []*testDevice) (peakSize uint64) {
+	origin, refs := devices[0], map[*testDevice]model.BlobRef{}
+	for _, receiver := range devices[1:] {
+		refs[receiver] = startBackgroundFetches(receiver, origin, 1)[0]
+	}
+	for range 50 {
+		time.Sleep(100 * time.Millisecond)
+		synctest.Wait()
+		unfinishedSize := origin.exchange.sentBytes.Load()
+		for receiver, ref := range refs {
+			if receiver.store.Has(ref) {
+				unfinishedSize -= uint64(ref.Size)
+			}
+		}
+		peakSize = max(peakSize, unfinishedSize)
+	}
+	return peakSize
+}
+
+// The shared window must not hold the uploads to the speed of the first one's receiver, which would take 20 s.
+func TestBackgroundUploadsFillAnUplinkThatIsFasterThanTheReceivers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const maxUnfinishedSize = 2 << 20
-		devices := newTestNetwork(t, 9, fieldLink, 1)
-		origin, refs := devices[0], map[*testDevice]model.BlobRef{}
-		for _, receiver := range devices[1:] {
-			refs[receiver] = startBackgroundFetches(receiver, origin, 1)[0]
+		devices := newTestNetwork(t, 5, fieldLink, 1)
+		origin, receivers := devices[0], devices[1:]
+		var refs []model.BlobRef
+		for _, receiver := range receivers {
+			receiver.configure(func() {
+				receiver.downlink = &bottleneck{profile: linkProfile{bitsPerSecond: 2e6, maxQueueDelay: time.Second}}
+			})
+			refs = append(refs, startBackgroundFetches(receiver, origin, 1)...)
 		}
-		for range 50 {
-			time.Sleep(100 * time.Millisecond)
-			synctest.Wait()
-			unfinishedSize := origin.exchange.sentBytes.Load()
-			for receiver, ref := range refs {
-				if receiver.store.Has(ref) {
-					unfinishedSize -= uint64(ref.Size)
-				}
-			}
-			if unfinishedSize > maxUnfinishedSize {
-				violation = fmt.Errorf("%d sent bytes belong to no stored blob; expected at most %d", unfinishedSize, maxUnfinishedSize)
-			}
-		}
+		time.Sleep(7 * time.Second)
+		requireStoredBlobs(t, receivers, func(index int) model.BlobRef { return refs[index] })
 	})
-	knownbug.Expect(t, violation)
 }
 
 func TestQueuedBackgroundFetchMovesToAShorterQueue(t *testing.T) {

@@ -74,6 +74,8 @@ type upload struct {
 	timerStart         time.Duration // of the retransmission timer
 	timeoutCount       int           // consecutive retransmission timeouts
 	chunksSinceAckNow  int
+	// With usesSharedWindow, latestQueueDelay is that of the latest acknowledged chunk. The other uploads have not had ownQueueDelay of it.
+	latestQueueDelay, ownQueueDelay time.Duration
 }
 
 type sentChunk struct {
@@ -161,7 +163,7 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		u.setStreamID(message.stream)
 	}
 	if u.streamID == message.stream {
-		u.processAck(message, e.now, e.sendingCount)
+		e.processAck(u, message)
 	}
 }
 
@@ -206,12 +208,13 @@ func (u *upload) setStreamID(id streamID) {
 
 // processAck removes the acknowledged chunks from inFlight, and declares lost
 // those that a much later chunk has overtaken (RACK, RFC 8985).
-func (u *upload) processAck(message *request, now time.Duration, flowCount int) {
+func (e *Exchange) processAck(u *upload, message *request) {
+	now := e.now
 	u.acked.addAll(&message.received)
 	u.covered.addAll(&message.received)
 	age := time.Duration(makeTimestamp(now)-message.echo) * time.Microsecond
 	hasSample := message.flags&flagSample != 0 && age < maxRoundTrip
-	f := feedback{now: now, sentAt: now - age, minDelay: message.minDelay, flowCount: max(flowCount, 1)}
+	f := feedback{now: now, sentAt: now - age, minDelay: message.minDelay, queueShare: 1 / float64(max(e.sendingCount, 1))}
 	lossCutoff := f.sentAt - u.controller.roundTrip.getReorderWindow()
 	u.inFlight = slices.DeleteFunc(u.inFlight, func(sent sentChunk) bool {
 		switch {
@@ -228,7 +231,11 @@ func (u *upload) processAck(message *request, now time.Duration, flowCount int) 
 	if hasSample {
 		u.timerStart, u.timeoutCount = now, 0
 		u.path.addSample(f)
-		u.controller.handleFeedback(f)
+		if u.usesSharedWindow() {
+			e.sharedWindow.handleFeedback(u, f)
+		} else {
+			u.controller.handleFeedback(f)
+		}
 		if pause := u.controller.takeYieldTime(now); pause > 0 {
 			u.nextSendTime = now + pause
 		}
@@ -275,9 +282,9 @@ func (e *Exchange) serviceUploads() time.Duration {
 			u.handleTimeout(e.now)
 		}
 	}
-	smallCount, smallInFlight := 0, e.updateReceiverPaths()
+	smallCount, sharingCount, smallInFlight := 0, 0, e.updateReceiverPaths()
 	largeReceivers := make([]model.DeviceID, 0, maxSendingLarge)
-	backgroundSlots := e.countBackgroundSlots()
+	backgroundSlots, allocation := e.countBackgroundSlots(), e.sharedWindow.startAllocation(e.uploadQueue)
 	for i := 0; i < len(e.uploadQueue); i++ {
 		u := e.uploadQueue[i]
 		var err error
@@ -291,7 +298,12 @@ func (e *Exchange) serviceUploads() time.Duration {
 			err = e.sendChunks(u, u.getSmallLimit(smallInFlight))
 			smallInFlight += len(u.inFlight) - previousCount
 			u.path.smallInFlight += len(u.inFlight) - previousCount
-		case !isSmall && hasLargeSlot(largeReceivers, u.key.device):
+		case isSmall || !hasLargeSlot(largeReceivers, u.key.device):
+		case u.isBackground:
+			previousCount := len(u.inFlight)
+			err = e.sendChunks(u, allocation.getLimit(u))
+			allocation.recordUpload(u, previousCount)
+		default:
 			err = e.sendChunks(u, maxWindow)
 		}
 		if err != nil {
@@ -318,8 +330,13 @@ func (e *Exchange) serviceUploads() time.Duration {
 		} else {
 			largeReceivers = append(largeReceivers, u.key.device)
 		}
+		if u.usesSharedWindow() {
+			sharingCount++
+		}
 	}
+	e.sharedWindow.uploadCount = sharingCount
 	e.sendingCount = smallCount + len(largeReceivers)
+	e.uplinkRate.update(e.now, e.sendingCount > 0, e.sentBytes.Load())
 	return deadline
 }
 
@@ -358,6 +375,9 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 		if !isFound {
 			return nil
 		}
+		if wasBackground := u.deferredUntil != 0; wasBackground && u.baseDelayExpiresAt == 0 {
+			u.controller.window = e.chooseInitialWindow(u.ref) // It may have been queued before any upload had shown the link's speed.
+		}
 		if e.now >= u.baseDelayExpiresAt {
 			e.probeBaseDelay(u)
 		}
@@ -393,7 +413,7 @@ func (e *Exchange) probeBaseDelay(u *upload) {
 	var drainTime time.Duration
 	for _, other := range e.uploadQueue {
 		if len(other.inFlight) > 0 {
-			drainTime = max(drainTime, min(other.controller.queueDelay, maxDrainTime))
+			drainTime = max(drainTime, min(e.sharedWindow.getQueueDelay(other), maxDrainTime))
 		}
 	}
 	if drainTime < minQueueDelay {

@@ -10,8 +10,8 @@ import (
 const (
 	// requestHistoryLength is the number of background subscriptions that are remembered.
 	requestHistoryLength = 1024
-	// maxDeferralTime is how long later uploads may overtake a background one. It is well below the timeout of queuedPolls.
-	maxDeferralTime = 30 * time.Second
+	// maxDeferralTime is how long later uploads may overtake a background one. It is half the timeout of queuedPolls.
+	maxDeferralTime = 60 * time.Second
 )
 
 type backgroundRequest struct {

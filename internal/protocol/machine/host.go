@@ -67,7 +67,7 @@ type Host interface {
 	// FetchRelayedBlob is like FetchBlobs, but its transfer leaves a source only if that fails, and never for a faster one.
 	FetchRelayedBlob(ref model.BlobRef, sources []model.Peer, done func(error))
 	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first,
-	// and then for up to 30 s those of a lower rank. The rank, from 0 to MaxFetchRank, is about the number of copies that exist.
+	// and then for up to 60 s those of a lower rank. The rank, from 0 to MaxFetchRank, is about the number of copies that exist.
 	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, rank int, done func(error)) (cancel func())
 	// GetUploadProgress returns the largest share of the blob, from 0 to 1, that a current receiver has acknowledged.
 	GetUploadProgress(ref model.BlobRef) float64

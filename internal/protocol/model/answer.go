@@ -84,6 +84,8 @@ type Status struct {
 	ShardsAwaitingSpace int
 	// MissingOutputs counts the committed outputs of held shards that this device has failed to fetch. OutputsAwaitingSpace of them do not fit on its disk.
 	MissingOutputs, OutputsAwaitingSpace int
+	// MeanHeldSize estimates the bytes of the blobs that a member should hold on average.
+	MeanHeldSize int64
 	// HasLeft means that this process has left the view permanently. DepartingShards counts the shards that its departure waits for (C8).
 	HasLeft         bool
 	DepartingShards int

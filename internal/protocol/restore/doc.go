@@ -3,6 +3,11 @@
 // It also reads a shard's blobs for a device that is about to give up its copy (check.go), and reads or
 // fetches one output for a device that has a resubmission of its job (output_query.go).
 //
+// # Order
+//
+// A pass has a rank: the copies of its shard's blobs that exist, or that members before this one in the group will add.
+// Lower ranks go first, here and in their sources' queues. A census counts the copies while passes wait (rarity.go).
+//
 // # Overflow copies
 //
 // Outputs that members have no space for go to other devices (C9). An audit (audit.go) asks the group, the

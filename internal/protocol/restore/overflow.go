@@ -65,7 +65,7 @@ func (r *Restorer) answerCopyQuery(from *model.Peer, query *wire.CopyQuery) *wir
 		case reply.States[index] != wire.CopyAbsent:
 		case r.isFetchingOverflow(output.JobOutput):
 			reply.States[index] = wire.CopyPending
-		case r.env.Host.IsDiskLow(r.getActiveSize() + int(output.Ref.Size)):
+		case r.env.Host.IsDiskLow(r.getActiveSize(retryRank) + int(output.Ref.Size)):
 		case r.env.IsInGroup(shard) && r.ledger.HasOutputBlob(output.JobOutput):
 			reply.States[index] = wire.CopyPending
 			if len(holders) > 0 {
@@ -120,7 +120,7 @@ func (r *Restorer) isFetchingOverflow(output wire.JobOutput) bool {
 // canReplaceOverflowCopy reports whether the file of an overflow copy is lost, and the disk has space for another.
 func (r *Restorer) canReplaceOverflowCopy(output wire.JobOutput) bool {
 	return r.lacksBlobFile(output.Ref) && r.ledger.HasOverflowCopy(output) && !r.isFetchingOverflow(output) &&
-		!r.env.Host.IsDiskLow(r.getActiveSize()+int(output.Ref.Size))
+		!r.env.Host.IsDiskLow(r.getActiveSize(retryRank)+int(output.Ref.Size))
 }
 
 // restoreOverflowCopies has audits replace the overflow copies that have no file, and reads those that this process has not verified.

@@ -35,12 +35,16 @@ func (r *Restorer) getRank(s *shardRestore) int {
 	return min(rank, machine.MaxFetchRank)
 }
 
-// rankPasses updates the order of the waiting passes. Retries stay last.
+func (r *Restorer) hasCompleteHolder(s *shardRestore) bool {
+	return slices.ContainsFunc(s.completeHolders, func(device model.DeviceID) bool { return r.env.View.FindPresentMember(device) != nil })
+}
+
+// rankPasses updates the order of the waiting passes. A retry stays last until a device has reported all blobs of its shard.
 func (r *Restorer) rankPasses() {
 	for index := range r.queues {
 		q := &r.queues[index]
 		for _, s := range q.scanning {
-			if s.pass.rank != retryRank {
+			if s.pass.rank != retryRank || r.hasCompleteHolder(s) {
 				s.pass.rank = r.getRank(s)
 			}
 		}
@@ -52,11 +56,12 @@ func (r *Restorer) scheduleCensus() { r.env.AdvanceTimer(&r.censusTimer, censusD
 
 // takeCensus sends one query to each device that may hold one of the waiting shards.
 func (r *Restorer) takeCensus() {
-	shardsByDevice, isWaiting := map[model.DeviceID]wire.ShardSet{}, false
+	shardsByDevice := map[model.DeviceID]wire.ShardSet{}
+	var waiting []*shardRestore
 	for index := range r.queues {
 		for _, s := range r.queues[index].scanning {
-			isWaiting = isWaiting || s.pass.rank != retryRank
-			if s.pass.rank == retryRank || s.pass.rank < 0 || r.env.Now() < s.nextCensusAt {
+			waiting = append(waiting, s)
+			if s.pass.rank < 0 || r.env.Now() < s.nextCensusAt {
 				continue
 			}
 			s.nextCensusAt = r.env.Now() + censusInterval
@@ -70,9 +75,16 @@ func (r *Restorer) takeCensus() {
 			r.env.Send(&member.Peer, &wire.CensusQuery{Shards: slices.Sorted(slices.Values(shardsByDevice[device]))})
 		}
 	}
-	if isWaiting {
-		r.env.StartTimer(&r.censusTimer, censusInterval, r.takeCensus)
+	if len(waiting) == 0 {
+		return
 	}
+	r.env.StartTimer(&r.censusTimer, censusInterval, r.takeCensus)
+	r.env.StartTimer(new(machine.Timer), r.env.RoundTrip.GetTimeout(), func() {
+		for _, s := range waiting {
+			s.hasCensus = true
+		}
+		r.startRestores()
+	})
 }
 
 // HandleCensusQuery names the shards of which this device has records, and all their blobs.
@@ -93,4 +105,5 @@ func (r *Restorer) HandleCensusReply(from *model.Peer, reply *wire.CensusReply) 
 		}
 	}
 	r.rankPasses()
+	r.startRestores()
 }

@@ -55,6 +55,8 @@ type Restorer struct {
 	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
 	formerHolders map[model.Shard][]model.Peer
 
+	// sizePerShard is the mean size of the blobs in this device's groups, as of the latest RestoreBlobs.
+	sizePerShard float64
 	// outputQueries holds the queries that this device has yet to answer.
 	outputQueries []outputQuery
 
@@ -78,8 +80,21 @@ type Restorer struct {
 // restoreQueue paces the passes that begin with the same source.
 type restoreQueue struct {
 	// scanning holds the shards whose pass has records left, by rank.
-	scanning                []*shardRestore
-	activeCount, activeSize int
+	scanning []*shardRestore
+	// active holds the fetches in progress.
+	active []*restoreFetch
+}
+
+type restoreFetch struct{ rank, size int }
+
+// sumActive counts the fetches in progress up to maxRank. Those of higher ranks wait at their sources, and so must not keep rarer blobs out.
+func (q *restoreQueue) sumActive(maxRank int) (count, size int) {
+	for _, fetch := range q.active {
+		if fetch.rank <= maxRank {
+			count, size = count+1, size+fetch.size
+		}
+	}
+	return count, size
 }
 
 // shardRestore makes passes over the records of one shard until none lacks a blob.
@@ -100,6 +115,8 @@ type shardRestore struct {
 	// completeHolders have reported that they have all blobs of the shard, oldest first.
 	completeHolders []model.DeviceID
 	nextCensusAt    time.Duration
+	// hasCensus means that the replies to the first census have had time to arrive.
+	hasCensus bool
 }
 
 // MissingOutputs counts the committed outputs that could not be fetched. AwaitingSpaceCount of them did not fit on the disk.
@@ -250,12 +267,16 @@ func (r *Restorer) RestoreBlobs() {
 
 // restoreAllShards starts a pass in each shard with a blob for which isPresent is false.
 func (r *Restorer) restoreAllShards(isPresent func(model.BlobRef) bool) {
-	incomplete := map[model.Shard]struct{}{}
+	incomplete, heldSizes := map[model.Shard]struct{}{}, map[model.Digest]uint32{}
 	r.records.VisitRecordBlobs(func(key model.JobKey, ref model.BlobRef) {
+		if r.env.View != nil && r.env.IsInGroup(key.GetShard()) {
+			heldSizes[ref.Digest] = ref.Size
+		}
 		if !isPresent(ref) {
 			incomplete[key.GetShard()] = struct{}{}
 		}
 	})
+	r.recordHeldSize(heldSizes)
 	for _, shard := range slices.Sorted(maps.Keys(incomplete)) {
 		r.requestPass(r.obtainRestore(shard))
 	}
@@ -271,6 +292,10 @@ func (r *Restorer) RestoreShardBlobs(shard model.Shard, source *model.Peer) {
 func (r *Restorer) AddBlobSource(shard model.Shard, source *model.Peer) {
 	s := r.obtainRestore(shard)
 	if source != nil {
+		if !slices.ContainsFunc(s.sources, func(known model.Peer) bool { return known.Device == source.Device }) {
+			s.nextCensusAt = 0
+			r.scheduleCensus()
+		}
 		s.sources = prependSource(s.sources, source)
 		r.AddFormerHolder(shard, source)
 	}
@@ -304,7 +329,8 @@ func (r *Restorer) OnViewInstalled() {
 	r.repeatOutdatedAudits()
 	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
 		if s := r.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
-			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
+			s.hasUntriedBlobs, s.nextCensusAt = s.hasUntriedBlobs || !s.wasMember, 0
+			r.scheduleCensus()
 			r.requestPass(s)
 			if s.pass != nil {
 				s.pass.rank = r.getRank(s)
@@ -337,14 +363,13 @@ func (r *Restorer) startPass(s *shardRestore, rank int) {
 		q = &r.queues[s.sources[0].Device[0]%restoreQueueCount]
 	}
 	q.insertShard(s)
-	if rank != retryRank {
-		r.scheduleCensus()
-	}
+	r.scheduleCensus()
 	r.env.AdvanceTimer(&r.startTimer, 0, r.startRestores) // The passes of one step start in the order of their ranks.
 }
 
 // selectQueue returns the queue with the lowest rank that may start a fetch, or nil. While a lower rank
-// waits in another queue, all queues together have the window of one, because they may share a source.
+// waits in another queue, all queues together have the window of one, because they may share a source. So they have before
+// the census of the next shard, because a source keeps the rank with which a fetch has begun.
 func (r *Restorer) selectQueue() (selected *restoreQueue) {
 	minRank := retryRank
 	for index := range r.queues {
@@ -353,11 +378,12 @@ func (r *Restorer) selectQueue() (selected *restoreQueue) {
 			continue
 		}
 		minRank = min(minRank, q.getRank())
-		if q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize && (selected == nil || q.getRank() < selected.getRank()) {
+		count, size := q.sumActive(q.getRank())
+		if count < maxActiveRestores && size <= maxActiveRestoreSize && (selected == nil || q.getRank() < selected.getRank()) {
 			selected = q
 		}
 	}
-	if selected != nil && selected.getRank() > minRank && r.getActiveSize() > maxActiveRestoreSize {
+	if selected != nil && (selected.getRank() > minRank || !selected.scanning[0].hasCensus) && r.getActiveSize(retryRank) > maxActiveRestoreSize {
 		return nil
 	}
 	return selected
@@ -375,7 +401,7 @@ func (r *Restorer) startRestores() {
 			continue
 		}
 		r.fetchForRestore(q, s, refs)
-		if s.isFailing {
+		if s.isFailing && !r.hasCompleteHolder(s) {
 			// Each lost blob takes seconds to fail, so the other shards go first.
 			q.scanning, s.pass.rank = append(q.scanning[1:], s), retryRank
 		}
@@ -386,7 +412,7 @@ func (r *Restorer) startRestores() {
 func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
 		// Committed outputs must leave the remaining space to jobs.
-		canAddBlobs := r.env.IsInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.getActiveSize()+sumBlobSizes(missing)))
+		canAddBlobs := r.env.IsInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.getActiveSize(retryRank)+sumBlobSizes(missing)))
 		refs = missing
 		if !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
@@ -401,10 +427,11 @@ func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 }
 
 // getActiveSize returns the size of the fetches in progress, which no measurement of the disk shows yet.
-func (r *Restorer) getActiveSize() int {
+func (r *Restorer) getActiveSize(maxRank int) int {
 	size := r.overflow.size
 	for index := range r.queues {
-		size += r.queues[index].activeSize
+		_, queueSize := r.queues[index].sumActive(maxRank)
+		size += queueSize
 	}
 	return size
 }
@@ -456,12 +483,12 @@ func (r *Restorer) computeDistance(device model.DeviceID, ref model.BlobRef) uin
 }
 
 func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
-	size := sumBlobSizes(refs)
-	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
+	fetch := &restoreFetch{rank: s.pass.rank, size: sumBlobSizes(refs)}
+	q.active = append(q.active, fetch)
 	s.pass.activeCount++
 	isCommitted := s.pass.cursor.isPastPending
 	r.env.Host.FetchBlobsInBackground(refs, r.listSources(s, refs[0]), max(0, r.getRank(s)), func(err error) {
-		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
+		q.active = slices.DeleteFunc(q.active, func(other *restoreFetch) bool { return other == fetch })
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil
 		if err != nil && isCommitted {
@@ -485,6 +512,9 @@ func (r *Restorer) finishPass(s *shardRestore) {
 		r.requestAudit(s.shard)
 	}
 	s.pass, s.isFailing, s.missing = nil, pass.hasFailed, pass.missing
+	if pass.hasFailed {
+		s.completeHolders, s.nextCensusAt = nil, 0 // Their reports may be outdated.
+	}
 	switch {
 	case pass.isOutdated:
 		r.requestPass(s)

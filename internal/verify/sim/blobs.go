@@ -19,7 +19,7 @@ const (
 	// maxForegroundRunLength leaves background transfers a quarter of a contended uplink.
 	maxForegroundRunLength = 3
 	// maxDeferralTime is how long later background transfers may overtake one of a higher rank.
-	maxDeferralTime = 30 * time.Second
+	maxDeferralTime = 60 * time.Second
 )
 
 var errBlobUnavailable = errors.New("no reachable source holds the blob")

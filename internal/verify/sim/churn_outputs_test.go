@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // countOutputsLostToChurn commits 300 outputs of 1 MB on 14 devices, replaces a random one every interval for
@@ -32,21 +35,54 @@ func (s *simulation) countOutputsLostToChurn(bitsPerSecond int64, interval time.
 	return lostCount
 }
 
-func TestChurnTmp(t *testing.T) {
-	for _, c := range []struct {
-		rate     int64
-		interval time.Duration
-	}{{5e6, 5 * time.Second}, {5e6, 8 * time.Second}, {10e6, 5 * time.Second}} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
-			var counts []int
-			runOnSeedCount(t, 20, func(s *simulation) { counts = append(counts, s.countOutputsLostToChurn(c.rate, c.interval)) })
-			sum := 0
-			for _, n := range counts {
-				sum += n
+// BenchmarkOutputsLostToChurn runs one seed per iteration. Keeping seven copies would need 0.9 to 3.4 times these links.
+func BenchmarkOutputsLostToChurn(b *testing.B) {
+	for _, bitsPerSecond := range []int64{20e6, 10e6, 5e6} {
+		b.Run(fmt.Sprint(bitsPerSecond/1e6, "mbit"), func(b *testing.B) {
+			lostCount, seed := 0, uint64(100)
+			for ; b.Loop(); seed++ {
+				scenario := Scenario{run: func(s *simulation) { lostCount += s.countOutputsLostToChurn(bitsPerSecond, 5*time.Second) }}
+				if failure := scenario.simulate(Options{Seed: seed}).Failure; failure != nil {
+					b.Fatalf("seed %d: %v", seed, failure)
+				}
 			}
-			slices.Sort(counts)
-			t.Log(c, sum, counts)
+			b.ReportMetric(float64(lostCount)/float64(b.N), "lost/op")
 		})
+	}
+}
+
+// The joiners have a minute of copying before them when two of the six founders are destroyed.
+// Without the ranks, half of the outputs that are left with one copy still have one after 25 s; with them, about 6%.
+func TestOutputsWithOneCopyLeftAreCopiedFirst(t *testing.T) {
+	t.Parallel()
+	initialCount, remainingCount := 0, 0
+	runOnSeedCount(t, 6, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 256, 3
+		s.link.bitsPerSecond, s.executor.blobOutputThreshold, s.executor.blobSize = 4e6, 255, 512<<10
+		s.formMesh(6)
+		var refs []model.BlobRef
+		for range 200 {
+			_, outcome := s.commitNewJob(clientWait)
+			refs = append(refs, outcome.OutputRef)
+		}
+		s.runFor(time.Minute)
+		founders := s.listDevices()
+		s.addMembers(6, 0)
+		s.destroyDevice(founders[0])
+		s.destroyDevice(founders[1])
+		countSingleCopies := func() (count int) {
+			for _, ref := range refs {
+				if len(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return !d.hasBlob(ref) })) == 1 {
+					count++
+				}
+			}
+			return count
+		}
+		initialCount += countSingleCopies()
+		s.runFor(25 * time.Second)
+		remainingCount += countSingleCopies()
+	})
+	if initialCount < 60 || remainingCount*4 > initialCount {
+		t.Errorf("%d of %d outputs with one copy have no second one; expected at most a quarter of at least 60", remainingCount, initialCount)
 	}
 }
