@@ -116,6 +116,11 @@ func (w *workerTable) lacksSecondWorker(job *model.Job, minSpeed uint32) bool {
 	return true
 }
 
+// isTooWeakFor reports whether job must be left to faster workers, because a run on member would leave no time for the second (P4).
+func (w *workerTable) isTooWeakFor(member *model.Member, job *model.Job) bool {
+	return member.Speed < minVerifierSpeed && job.Spec.Parameters.NeedsVerification() && !w.lacksSecondWorker(job, minVerifierSpeed)
+}
+
 // refuseUnverifiableJob ends the attempt at a new job that could not commit, and reports whether it did.
 func (t *task) refuseUnverifiableJob() bool {
 	if t.mayBeSaved() || !t.scheduler.workers.lacksSecondWorker(t.job, 0) {

@@ -179,7 +179,8 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	site := w.findPreferredSite(job)
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
-		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || !w.isWorker(c.member) || isFastOnly && isSlow(c.member) {
+		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) ||
+			!w.isWorker(c.member) || w.isTooWeakFor(c.member, job) {
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size+job.Spec.Parameters.ComputeSharedSize())*machine.ByteTransferTime
