@@ -266,6 +266,12 @@ func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *devic
 				return source
 			}
 		}
+		// With routing, an address may be a NAT's or a relay's, and the path decides whether the device is reachable.
+		for _, source := range p.simulation.devicesByID[sources[index].Device] {
+			if p.paths != nil && source != p.simulation.findDestination(&sources[index]) && p.canFetchFrom(source, ref) {
+				return source
+			}
+		}
 	}
 	return nil
 }
