@@ -90,8 +90,9 @@ def run_late_minority(workload: Workload, old_binary: Path, binary: Path) -> Che
     """Six of nine devices upgrade and go on. Two run the release beside them and queue, and one with an outbox has long been off."""
     mesh = workload.mesh
     mesh.create_devices(old_binary, 8)
-    populate_mesh(workload, mesh.devices)
     stopped, late, upgraded = mesh.devices[0], mesh.devices[1:3], mesh.devices[3:]
+    workload.record_device_ids()
+    populate_mesh(workload, upgraded)  # No stored sheet names the others as senders.
     mesh.stop_devices(late + upgraded)
     workload.fill_outbox(stopped, "east", "Meadow")
     mesh.stop_devices([stopped])
