@@ -56,10 +56,10 @@ async def record_remote(options: argparse.Namespace) -> None:
 
 async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
     recorder = Recorder({}, HistoryWriter(options.output / "history.jsonl"), options.seed)
-    crews, topology = Crews(recorder, options.seed), Topology(options.nodes, options.sites, options.site_labels)
+    crews, topology = Crews(recorder, options.seed), Topology(options.nodes + options.attached, options.sites, options.site_labels)
     if options.backhaul:
         topology.create_backhauls(options.backhaul * 1e6)
-    mesh = Mesh(options.binary.resolve(), topology, data_directory, options.output, recorder)
+    mesh = Mesh(options.binary.resolve(), topology, data_directory, options.output, recorder, options.attached)
     for node in random.Random(options.seed).sample(mesh.nodes, int(options.stable_share * options.nodes)):
         node.is_stable = True
     try:
@@ -85,7 +85,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await asyncio.gather(crews.read_final_sums(), drivers.plan_final_route())
         await injector.check_no_fork()
         await mesh.check_no_faulty_worker()
-        await mesh.stop_nodes(mesh.nodes)
+        await mesh.stop_nodes(mesh.nodes + mesh.attached_nodes)
     finally:
         mesh.kill_all()
 
@@ -110,6 +110,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--binary", type=Path, required=True, help="the ceres executable")
     local.add_argument("--output", type=Path, required=True, help="a new directory for the history and the logs")
     local.add_argument("--nodes", type=int, default=40, choices=range(5, 1001), metavar="5..1000")
+    local.add_argument("--attached", type=int, default=0, help="further nodes, with --role attached (default 0)")
     local.add_argument("--sites", type=int, default=1, choices=range(1, 49), metavar="1..48", help="sites that are 50 ms apart (default 1)")
     local.add_argument("--site-labels", action="store_true", help="name the sites with --site, and let them share subnets")
     local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")

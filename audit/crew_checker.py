@@ -102,8 +102,8 @@ class CrewChecker:
                     has_one_count = calls[0].role == "count" and (not states or "counted" in states)
                     replacements = [call for call in calls if call.role == "replacement"]
                     is_answered = len({call.quantity for call in replacements}) == 1 and any(call.state == "counted" for call in replacements)
-                    if (has_one_count or is_answered) and not any(map(self.find_fork, calls)):
-                        yield f"the final sum has an undecided sheet of {site}, which has one stock count" if site in total.undecided_sites else None
+                    if (has_one_count or is_answered or calls[0].role == "delivery") and not any(map(self.find_fork, calls)):
+                        yield f"the final sum has an undecided sheet of {site}, which has no rival" if site in total.undecided_sites else None
 
     def check_unreachable_devices(self) -> Cases:
         """A sum must not look complete while devices are cut off, or while it lacks a sheet that is in an outbox."""

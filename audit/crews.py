@@ -52,6 +52,8 @@ class Crews:
     async def send_sheet(self, site: str, role: str, quantity: int, **answers: str) -> SheetCall:
         """Send one content under any name and line ending, and repeat it through other nodes until one answers."""
         text = f"site,item,quantity\n{site},Rice,{quantity}\n"
+        if role == "delivery":  # Two deliveries add without a question only if their waybills differ.
+            text = f"site,item,quantity,waybill\n{site},Rice,{quantity},{site.split()[-1]}-{quantity}\n"
         content = self.generator.choice([text, text.replace("\n", "\r\n"), "\ufeff" + text]).encode()
         name = f"{quantity}-{self.generator.randrange(2)}.csv"
         for attempt in range(MAX_SUBMIT_ATTEMPTS):

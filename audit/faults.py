@@ -28,6 +28,7 @@ class FaultInjector:
         self.partition_duration_s = partition_duration_s
         self.backups: dict[Node, Path] = {}
         self.churn_tasks: set[asyncio.Task[None]] = set()
+        self.attached_cycles: list[asyncio.Task[None]] = []
         self.is_churn_enabled = True
         self.may_restart = asyncio.Event()
         self.may_restart.set()
@@ -104,6 +105,14 @@ class FaultInjector:
                     node.is_reserved = True
                     cycle = self.cycle_node(node, self.generator.choice(kinds), self.generator.uniform(0, 4))
                     self.churn_tasks.add(asyncio.create_task(cycle))
+
+    async def run_attached_churn(self, node: Node) -> None:
+        """Kill or stop an attached device about once a minute. A cancellation lets the restart finish."""
+        while True:
+            await asyncio.sleep(self.generator.expovariate(1 / MEAN_STALL_INTERVAL_S))
+            cycle = asyncio.create_task(self.cycle_node(node, self.generator.choice(["kill", "leave"]), self.generator.uniform(0, 4)))
+            self.attached_cycles.append(cycle)
+            await asyncio.shield(cycle)
 
     async def put_setting(self, nodes: list[Node], path: str, setting: JSONObject) -> None:
         body = json.dumps(setting).encode()

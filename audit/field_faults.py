@@ -61,8 +61,8 @@ class FieldFaultInjector(FaultInjector):
             await self.mesh.check_no_fork()
 
     async def cut_off(self, nodes: list[Node]) -> None:
-        others = self.list_other_nodes(nodes)
-        await asyncio.gather(self.set_drop_filter(nodes, others), self.set_drop_filter(others, nodes))
+        others = self.list_other_nodes(nodes) + self.mesh.attached_nodes
+        await asyncio.gather(self.set_drop_filter(nodes, others), self.set_drop_filter(self.list_other_nodes(nodes), nodes))
 
     async def wait_until_majority_commits(self, nodes: list[Node]) -> None:
         start = get_time()

@@ -37,6 +37,7 @@ class Node:
     is_image: bool = False
     pause_count: int = 0
     is_stable: bool = False
+    is_attached: bool = False
 
     def list_device_flags(self, topology: Topology) -> list[str]:
         """Make the devices unequal: a tenth have no worker, and another tenth a slow uplink."""
@@ -45,7 +46,8 @@ class Node:
             link.append(SLOW_DISK)
         labels = [f"--site=camp-{self.site_index}"] if topology.has_labels else []
         stability = [f"--stable-after={STABLE_AFTER}"] if self.is_stable else []
-        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels, *stability]
+        role = ["--role=attached"] if self.is_attached else []
+        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels, *stability, *role]
 
     @property
     def endpoint(self) -> str:
@@ -77,14 +79,18 @@ def pause_processes(nodes: list[Node]) -> Iterator[None]:
 
 
 class Mesh:
-    def __init__(self, binary: Path, topology: Topology, directory: Path, log_directory: Path, recorder: Recorder) -> None:
+    def __init__(self, binary: Path, topology: Topology, directory: Path, log_directory: Path, recorder: Recorder, attached_count: int) -> None:
         self.binary = binary
         self.directory = directory
         self.log_directory = log_directory
         self.recorder = recorder
         self.topology = topology
-        node_count = topology.node_count
-        self.nodes = [Node(index, topology.get_site_index(index), topology.get_host(index), directory / f"node-{index}") for index in range(node_count)]
+        node_count = topology.node_count - attached_count
+        nodes = [Node(index, topology.get_site_index(index), topology.get_host(index), directory / f"node-{index}") for index in range(topology.node_count)]
+        # The faults choose among the members. Attached devices have only their own churn.
+        self.nodes, self.attached_nodes = nodes[:node_count], nodes[node_count:]
+        for node in self.attached_nodes:
+            node.is_attached = True
         # These nodes are backed up while they are the whole mesh, so their backups are a quorum of their view.
         self.founders = self.nodes[: min(3, (node_count - 1) // 2)]
 
@@ -217,10 +223,12 @@ class Mesh:
         await self.start_nodes(nodes[len(self.founders) :], nodes[:8])
         if not await self.wait_until_ready("first start", nodes, timeout_s=150):
             raise RuntimeError(f"the mesh did not start; see {self.log_directory}")
+        await self.start_nodes(self.attached_nodes, nodes)
+        await self.wait_until_ready("the attached devices' start", self.attached_nodes)
 
     def kill_all(self) -> None:
-        for node in self.nodes:
+        for node in self.nodes + self.attached_nodes:
             node.send_signal(signal.SIGKILL)
-        for node in self.nodes:
+        for node in self.nodes + self.attached_nodes:
             if node.process:
                 node.process.wait()

@@ -66,6 +66,7 @@ async def run_faults(injector: OutputFaultInjector, names: list[str], duration_s
     await injector.join_remaining_nodes()
     await injector.create_backups()
     background_tasks = [asyncio.create_task(run) for run in (injector.run_churn(), *map(injector.run_stalls, injector.mesh.nodes))]
+    background_tasks += [asyncio.create_task(injector.run_attached_churn(node)) for node in injector.mesh.attached_nodes]
     schedule = sorted(injector.generator.sample(names, len(names)), key=lambda name: name in FORK_INJECTIONS)
     index = 0
     while index < len(schedule) or get_time() < start + duration_s:
@@ -82,4 +83,4 @@ async def run_faults(injector: OutputFaultInjector, names: list[str], duration_s
         if task.done():
             task.result()
         task.cancel()
-    await asyncio.gather(*injector.churn_tasks)
+    await asyncio.gather(*injector.churn_tasks, *injector.attached_cycles)

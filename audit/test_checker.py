@@ -166,6 +166,7 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("sum questions", [*RIVALS, REPLACEMENT, replace(EMPTY_SUM, undecided_sites=["Camp"])]),
     ("sum unreachable", [SHEET, replace(SUM, has_outbox_warning=False), Fault("partition", 100, 300, ["c"])]),
     ("sum unreachable", [QUEUED, replace(EMPTY_SUM, start=40, has_outbox_warning=False)]),
+    ("sum questions", [DELIVERY, replace(SUM, undecided_sites=["Camp"])]),
     ("sum questions", [SHEET, replace(SUM, undecided_sites=["Camp"])]),
     ("crew minority", [SHEET, SUM, Fault("partition", 9, 30, ["a"])]),
     ("crew minority", [FIRST_VERSION, Fault("partition", 0, 30, ["a"])]),
