@@ -50,3 +50,15 @@ The transport is unreliable, so a call is a request, polls every 400 ms, and a r
 | Its memory | 5.6 MiB anonymous, 30 MiB resident with the executable's pages |
 
 Not measured: any mesh of more than 24 processes. The ping and its answer have no field that grows with the mesh.
+
+## Changing a role
+
+| Option | Verdict |
+| --- | --- |
+| `--role attached` converts the directory at the start. | A stopped member may hold the last copy of a shard, and still counts toward the field size. |
+| `ceres leave` writes a marker, and a second command converts the stopped directory. | Three steps, and the marker is wrong once the node has been restarted in between. |
+| **One request to the running node**, which leaves and then replaces its driver, as it does after a fork. | Chosen. The proof that nothing depends on the device is the one that `leave` has just made. |
+
+The device takes a new ID both ways, because the view has recorded the old one's departure, and a new member has an empty store. It also stops being a sender: in a small mesh every member is one, and an attached sender that never sends would keep each day's sum incomplete until midnight.
+
+The test of revocation found that sums went on waiting for a revoked sender, member or not. They read a list of revoked IDs that the policy no longer keeps, and know a sender by eight digits that do not name its key. `ceres revoke` now retires the sender.

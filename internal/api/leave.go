@@ -22,9 +22,37 @@ const (
 
 // postLeave answers 200 only once the other devices hold everything that this one has.
 func (s *Server) postLeave(writer http.ResponseWriter, request request) error {
+	return s.runDeparture(writer, request, s.advanceLeave)
+}
+
+// putRole leaves the mesh as postLeave does, and returns to it in the other role.
+func (s *Server) putRole(writer http.ResponseWriter, request request) error {
+	change, err := decodeJSON[client.RoleChange](request)
+	if err != nil {
+		return err
+	}
+	if change.Role != client.RoleMember && change.Role != client.RoleAttached {
+		return newError(client.CodeInvalidRequest, "role is %.40q; expected %s or %s", change.Role, client.RoleMember, client.RoleAttached)
+	}
+	return s.runDeparture(writer, request, func(ctx context.Context) (obstacle *client.Error, err error) {
+		if convertRole(new(s.config.Device.GetStatus())) == change.Role {
+			return nil, nil
+		}
+		if obstacle, err = s.advanceLeave(ctx); obstacle != nil || err != nil {
+			return obstacle, err
+		}
+		defer s.sheets.ForgetRegistration()
+		return nil, s.config.Device.ChangeRole(node.Role(change.Role))
+	})
+}
+
+// runDeparture repeats advance, which holds leaveMutex, until that returns no obstacle.
+func (s *Server) runDeparture(writer http.ResponseWriter, request request, advance func(context.Context) (obstacle *client.Error, err error)) error {
 	deadline := time.After(leaveTimeout)
 	for {
-		obstacle, err := s.advanceLeave(request.Context())
+		s.leaveMutex.Lock()
+		obstacle, err := advance(request.Context())
+		s.leaveMutex.Unlock()
 		switch {
 		case err != nil:
 			return err
@@ -43,8 +71,6 @@ func (s *Server) postLeave(writer http.ResponseWriter, request request) error {
 
 // advanceLeave takes the steps of a departure that are possible now. It returns what the next step waits for, or nil after the last.
 func (s *Server) advanceLeave(ctx context.Context) (obstacle *client.Error, err error) {
-	s.leaveMutex.Lock()
-	defer s.leaveMutex.Unlock()
 	device := s.config.Device
 	if status := device.GetStatus(); !status.HasLeft {
 		obstacle, err = s.prepareLeave(ctx, &status)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -20,6 +21,11 @@ func (d *fakeDevice) PrepareDeparture(context.Context) (int, error) {
 // LeavePermanently makes every unsynced shard wait for its new group.
 func (d *fakeDevice) LeavePermanently(context.Context) error {
 	d.update(func() { d.status.HasLeft, d.status.DepartingShards = true, d.status.UnsyncedShards })
+	return nil
+}
+
+func (d *fakeDevice) ChangeRole(role node.Role) error {
+	d.update(func() { d.status.HasLeft, d.status.IsAttached = false, role == node.RoleAttached })
 	return nil
 }
 

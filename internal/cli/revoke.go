@@ -4,23 +4,26 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 const (
 	deviceIDLength = 32
 	// minDevicePrefixLength is the length to which messages abbreviate a device ID.
 	minDevicePrefixLength = 8
+	senderLookupTimeout   = 10 * time.Second
 )
 
 type revokeCommand struct {
-	Devices []string `arg:"" name:"device" help:"A device ID. For a present member, its first 8 digits are enough."`
+	Devices []string `arg:"" name:"device" help:"A device ID. For a present member or a sender of sheets, its first 8 digits are enough."`
 	administratorFlags
 }
 
 func (*revokeCommand) Help() string {
-	return `The device's key is refused for good, and with it every copy of its data directory that has not joined as a new device. The command refuses unless it names all known IDs with that key. Jobs go on meanwhile. If you still have the device, run "ceres leave" on it first, which hands over its data. If the device may hold the invite, also run "ceres invite --replace".
+	return `The device's key is refused for good, and with it every copy of its data directory that has not joined as a new device. The command refuses unless it names all known IDs with that key. Jobs go on meanwhile, and sums stop waiting for the device. The ID of an attached device is in its "ceres status", and in "ceres get --json" of any job that it has sent. If you still have the device, run "ceres leave" on it first, which hands over its data. If the device may hold the invite, also run "ceres invite --replace".
 
 Example:
 
@@ -41,6 +44,10 @@ func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
 		members = append(members, peer.DeviceID)
 	}
 	devices, err := resolveDevices(c.Devices, members, "member")
+	if err != nil { // No view lists an attached device.
+		candidates := slices.Concat(members, listSenders(ctx, session, c.Devices))
+		devices, err = resolveDevices(c.Devices, slices.Compact(slices.Sorted(slices.Values(candidates))), "known device")
+	}
 	if err != nil {
 		return err
 	}
@@ -50,11 +57,16 @@ func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	senders := listSenders(ctx, session, devices)
 	for _, device := range devices {
-		if slices.Contains(members, device) {
+		isSender := slices.Contains(senders, device)
+		if slices.Contains(members, device) || isSender {
 			console.printNotice("Revoked %s and removed it from the mesh.", device)
 		} else {
 			console.printNotice("Revoked %s. It is not a member now, so check the ID: a mistyped one revokes nothing.", device)
+		}
+		if isSender {
+			retireSender(ctx, console, session, device)
 		}
 	}
 	console.printNotice("Whoever has the invite can still join as a new device. `ceres invite --replace` ends that.")
@@ -63,6 +75,31 @@ func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
 		return console.PrintJSON(policy)
 	}
 	return nil
+}
+
+// listSenders returns the IDs of the registered senders that start with one of names. It gives up quickly, because a revocation is urgent.
+func listSenders(ctx context.Context, session *session, names []string) (devices []string) {
+	ctx, cancel := context.WithTimeout(ctx, senderLookupTimeout)
+	defer cancel()
+	for _, name := range names {
+		prefix := sheet.FormatSenderPrefix(strings.ToLower(name))
+		for job, err := range session.client.Load().ListJobs(ctx, client.ListOptions{Prefix: prefix, IncludesRecords: true}) {
+			if err == nil && job.Origin != nil && strings.HasPrefix(job.ID, sheet.FormatSenderPrefix(job.Origin.DeviceID)) {
+				devices = append(devices, job.Origin.DeviceID)
+			}
+		}
+	}
+	return devices
+}
+
+// retireSender ends the wait of the sums for a device that can never deliver.
+func retireSender(ctx context.Context, console *Console, session *session, device string) {
+	ctx, cancel := context.WithTimeout(ctx, senderLookupTimeout)
+	defer cancel()
+	shortID := device[:minDevicePrefixLength]
+	if _, err := session.client.Load().DecideSites(ctx, client.SiteDecision{Action: client.SiteRetire, Devices: []string{shortID}}); err != nil {
+		console.printNotice("If sums still wait for it, run `ceres sites retire %s`.", shortID)
+	}
 }
 
 // resolveDevices expands each abbreviated ID to the one candidate that it matches. A whole ID needs no candidate.

@@ -19,15 +19,6 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-// Role is the part that a device has in its mesh.
-type Role = datadir.Role
-
-// The values of Role.
-const (
-	RoleMember   = datadir.RoleMember
-	RoleAttached = datadir.RoleAttached
-)
-
 // attachedPolicyName is the file with the policy by which an attached device admits members as its proxy.
 const attachedPolicyName = "policy"
 
@@ -69,6 +60,9 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 	loader := datadir.DeviceLoader{Directory: n.directory, Logger: n.logger, Invite: n.config.Invite, IsMoved: n.config.IsMoved, IsCloned: isCloned}
 	d.device, err = loader.LoadAttachedDevice()
 	if err != nil {
+		return err
+	}
+	if err := d.loadRetainedInstance(); err != nil { // It keeps a former member admitted.
 		return err
 	}
 	d.join.hasJoined = n.directory.HasEntry(datadir.PeersName)

@@ -444,6 +444,10 @@ class Endpoints:
         """Removes this device from the mesh until its node restarts."""
         return self._request_json(models.Status, Request("POST", "/v1/leave", is_idempotent=False))
 
+    def change_role(self, role: Literal["member", "attached"]) -> models.Status:
+        """Leaves the mesh and returns in `role` under a new device ID, unless the node has that role."""
+        return self._request_json(models.Status, Request("PUT", "/v1/role", body=encode_json({"role": role})))
+
     def set_drop_filter(self, *destinations: str) -> None:
         """For tests: the node sends nothing to these mesh addresses."""
         self._transport.send_request(Request("PUT", "/v1/faults/drop-filter", body=encode_json({"destinations": destinations})))

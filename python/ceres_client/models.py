@@ -507,6 +507,10 @@ class RecoveryPlan(TypedDict):
     """The mildest step that may help."""
 
 
+class RoleChange(TypedDict):
+    role: Literal["member", "attached"]
+
+
 class SharedConflict(TypedDict):
     message: str
     name: str

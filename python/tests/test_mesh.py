@@ -257,6 +257,7 @@ class MeshTest(unittest.TestCase):
             self.client.recover_mesh(self.reader.get_status()["device_id"])
         self.assertEqual(self.client.resize_field()["field_size"], 3)
         self.assertFalse(self.nodes[2].client.leave_mesh()["member"])
+        self.assertEqual(self.nodes[2].client.change_role("attached")["role"], "attached")
 
     def test_follow_outlasts_a_restart(self) -> None:
         (node,) = start_mesh(self.enterContext(ExitStack()), 1)

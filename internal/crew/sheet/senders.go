@@ -15,6 +15,7 @@ import (
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // A device may queue a sheet only while sums wait for it. They wait for each device that has registered, which it does with
@@ -333,4 +334,20 @@ func (s *Service) BeginLeave(ctx context.Context) (end func(), err error) {
 		sender.isLeaveInProgress = false
 		s.Wake()
 	}, nil
+}
+
+// ForgetRegistration follows BeginLeave once the device has a new ID and role. Whether sums wait for it is then decided anew.
+func (s *Service) ForgetRegistration() {
+	s.sender.eventMutex.Lock()
+	defer s.sender.eventMutex.Unlock()
+	defer s.Wake()
+	s.sender.isChecked, s.sender.hasReadUsage = false, false
+	_ = s.sender.update(func(state *storedSender) { // after a restart without it, the device only registers needlessly
+		*state = storedSender{AgreedDay: state.AgreedDay, ClockDoubt: state.ClockDoubt}
+	})
+}
+
+// FormatSenderPrefix returns the prefix of the jobs that register and retire the senders whose IDs start with device.
+func FormatSenderPrefix(device string) string {
+	return senderPrefix + device[:min(len(device), len(FormatDevice(model.DeviceID{})))]
 }

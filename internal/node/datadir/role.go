@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,10 +10,14 @@ import (
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/store"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // AttachedName is the file that makes a directory that of an attached device. It has the DeviceRecord, since there is no store.
 const AttachedName = "attached"
+
+// FormerMemberPrefix starts the name of the replica of a member that has become an attached device.
+const FormerMemberPrefix = "former-member-"
 
 // Role is the part that a device has in its mesh.
 type Role string
@@ -30,18 +35,47 @@ func (d *Directory) ResolveRole(requested Role) (Role, error) {
 	case requested != "" && requested != RoleMember && requested != RoleAttached:
 		return "", fmt.Errorf("%w: role is %q; expected %s or %s", ErrInvalidConfig, requested, RoleMember, RoleAttached)
 	case isAttached && requested == RoleMember:
-		return "", fmt.Errorf("%w: %s belongs to an attached device; start it without --role", ErrInvalidConfig, d.Path)
+		return "", fmt.Errorf("%w: %s belongs to an attached device; start it without --role, and run `ceres role member` to change that",
+			ErrInvalidConfig, d.Path)
 	case isAttached:
-		return RoleAttached, nil
+		return RoleAttached, d.setReplicaAside()
 	case requested != RoleAttached:
 		return RoleMember, nil
 	}
 	hasJoined, err := d.findWhetherJoined()
 	if hasJoined || err != nil {
-		return "", errors.Join(fmt.Errorf("%w: %s belongs to a member, whose jobs the mesh may need; start it without --role",
+		return "", errors.Join(fmt.Errorf("%w: %s belongs to a member, whose jobs the mesh may need; "+
+			"start it without --role, and run `ceres role attached` to change that",
 			ErrInvalidConfig, d.Path), err)
 	}
 	return RoleAttached, os.RemoveAll(d.GetPath(StoreName)) // that of a start that never joined
+}
+
+// ChangeRole stores role. The device has left the mesh, its store is closed, and its next start draws a new ID.
+// The file AttachedName decides, so a crash leaves one role or the other.
+func (d *Directory) ChangeRole(role Role) error {
+	if role == RoleMember {
+		return errors.Join(os.Remove(d.GetPath(AttachedName)), atomicfile.SyncDirectory(d.Path))
+	}
+	device, err := identity.LoadDevice(d.GetPath(identity.DeviceFileName))
+	if err == nil {
+		err = d.saveAttachedRecord(device.WithNewInstance())
+	}
+	if err != nil {
+		return err
+	}
+	return d.setReplicaAside()
+}
+
+// setReplicaAside keeps the store, if any, that an attached device had as a member.
+func (d *Directory) setReplicaAside() error {
+	if !d.HasEntry(StoreName) {
+		return nil
+	}
+	if err := os.Rename(d.GetPath(ReplicaName), d.makeQuarantinePath(FormerMemberPrefix)); err != nil {
+		return fmt.Errorf("set the former member's store aside: %w", err)
+	}
+	return atomicfile.SyncDirectory(d.Path)
 }
 
 func (d *Directory) findWhetherJoined() (bool, error) {
@@ -69,20 +103,26 @@ func (l DeviceLoader) LoadAttachedDevice() (*identity.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	current := readLocation(l.Directory.Path)
-	if l.IsCloned || previous != nil && !l.IsMoved && previous.isRelocated(current, false) {
-		if invite == nil {
-			return nil, errRelocated
-		}
+	switch needsNewKey := l.IsCloned || previous != nil && !l.IsMoved && previous.isRelocated(readLocation(l.Directory.Path), false); {
+	case needsNewKey && invite == nil:
+		return nil, errRelocated
+	case needsNewKey:
 		l.Logger.Warn("the data directory was copied from another machine or path, so it is a new device with a new key")
 		device = identity.NewDevice(invite)
+	case previous != nil:
+		device.Instance, device.ID = previous.Instance, model.DeriveDeviceID(device.Key, previous.Instance)
 	}
-	record, _ := json.Marshal(&DeviceRecord{Instance: device.Instance, location: current, KeyFile: device.Encode()}) // cannot fail for these field types
-	if string(record) == string(content) {
-		return device, nil
+	return device, l.Directory.saveAttachedRecord(device)
+}
+
+// saveAttachedRecord writes nothing on an ordinary start, so that a full disk does not stop one.
+func (d *Directory) saveAttachedRecord(device *identity.Device) error {
+	record, _ := json.Marshal(&DeviceRecord{Instance: device.Instance, location: readLocation(d.Path), KeyFile: device.Encode()}) // cannot fail
+	if stored, _ := os.ReadFile(d.GetPath(AttachedName)); bytes.Equal(stored, record) {
+		return nil
 	}
-	if err := atomicfile.Write(l.Directory.GetPath(AttachedName), record); err != nil {
-		return nil, err
+	if err := atomicfile.Write(d.GetPath(AttachedName), record); err != nil {
+		return err
 	}
-	return device, l.Directory.SaveKey(device)
+	return d.SaveKey(device)
 }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"cepheid.example/ceres/internal/node/datadir"
+)
+
+// Role is the part that a device has in its mesh.
+type Role = datadir.Role
+
+// The values of Role.
+const (
+	RoleMember   = datadir.RoleMember
+	RoleAttached = datadir.RoleAttached
+)
+
+// roleChangeError is the cause with which ChangeRole stops a driver.
+type roleChangeError struct {
+	role    Role
+	started chan struct{} // closed once the next driver runs
+}
+
+func (e *roleChangeError) Error() string {
+	return fmt.Sprintf("the device is changing its role to %s", e.role)
+}
+
+// ChangeRole restarts the device in the other role, under a new ID. It must have completed LeavePermanently.
+func (n *Node) ChangeRole(role Role) error {
+	d := n.driver.Load()
+	status := n.GetStatus()
+	if !status.HasLeft || status.DepartingShards > 0 || status.HasDisputes || status.HasLostPayload || status.IsAttached == (role == RoleAttached) {
+		return fmt.Errorf("the device cannot take the role %s: it has it already, or has not left the mesh", role)
+	}
+	change := &roleChangeError{role: role, started: make(chan struct{})}
+	d.cancel(change)
+	if !errors.Is(context.Cause(d.context), change) {
+		return ErrClosed
+	}
+	select {
+	case <-change.started:
+		return nil
+	case <-n.done:
+		return errors.Join(ErrClosed, n.err)
+	}
+}
+
+func (n *Node) applyRoleChange(change *roleChangeError) error {
+	if err := n.directory.ChangeRole(change.role); err != nil {
+		return fmt.Errorf("%w: %w", change, err)
+	}
+	n.logger.Info("restarting as a new device in another role", "role", change.role, "previous_device", n.driver.Load().device.ID)
+	n.role = change.role
+	err := n.startDriver(false)
+	if err == nil {
+		close(change.started)
+	}
+	return err
+}
