@@ -63,6 +63,8 @@ type Config struct {
 	Peers []string
 	// DisableDiscovery turns multicast off.
 	DisableDiscovery bool
+	// DisablePortMapping keeps a gateway behind a NAT from asking its router to forward a port.
+	DisablePortMapping bool
 	// Workers is the number of jobs that run at once. With 0 the device only stores and submits.
 	Workers int
 	// DiskBudget bounds the bytes of the stored jobs and programs, with the outbox but without damaged stores; 0 means the whole disk.
@@ -117,6 +119,7 @@ func Start(config Config) (*Node, error) {
 		StableAge:             config.StableAge,
 		Peers:                 config.Peers,
 		DisableDiscovery:      config.DisableDiscovery,
+		DisablePortMapping:    config.DisablePortMapping,
 		Workers:               config.Workers,
 		EmulateLink:           config.EmulateLink,
 		EmulatesFaultyWorker:  config.EmulatesFaultyWorker,

@@ -28,6 +28,7 @@ type nodeCommand struct {
 	Site            string        `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. By default that is its subnet or, behind a NAT, its local network."`
 	StableAfter     time.Duration `env:"CERES_STABLE_AFTER" placeholder:"DURATION" help:"After one to two times this long in the mesh, hold up to ten times the mean share of the jobs. The default is 30m."`
 	NoDiscovery     bool          `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
+	NoPortMapping   bool          `env:"CERES_NO_PORT_MAPPING" help:"Behind a NAT, do not ask the router to forward a port, by NAT-PMP or UPnP."`
 	API             string        `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
 	Web             string        `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
 	Workers         uint16        `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once, at most one per usable core. With 0 the device only stores and submits."`
@@ -121,6 +122,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		StableAge:             c.StableAfter,
 		Peers:                 c.Peers,
 		DisableDiscovery:      c.NoDiscovery,
+		DisablePortMapping:    c.NoPortMapping,
 		Workers:               int(c.Workers),
 		DiskBudget:            int64(c.DiskBudget) << 20,
 		IsMoved:               c.Moved,

@@ -209,6 +209,9 @@ func (r *Router) appendTargets(targets []target, id NodeID) []target {
 		// The NAT may map a port alike for all peers, preserve ports, or forward the listed one.
 		ip := subject.publicAddress.Addr()
 		targets = append(targets, target{address: subject.publicAddress.String()})
+		if subject.mappedPort != 0 {
+			targets = append(targets, target{address: netip.AddrPortFrom(ip, subject.mappedPort).String()})
+		}
 		if subject.secondPort != 0 {
 			targets = append(targets, target{netip.AddrPortFrom(ip, subject.secondPort).String(), hasSecondPort})
 		}

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -202,6 +203,15 @@ func (r *Router) inviteSiteMembers(now time.Duration) {
 		}
 	}
 }
+
+// NeedsPortMapping reports whether this device is a gateway behind a NAT that does not forward its advertised address.
+func (r *Router) NeedsPortMapping() bool {
+	return r.role == roleGateway && r.publicAddress.IsValid() && !r.isForwarded
+}
+
+// SetMappedAddress sets the external address, or an invalid one, that the NAT has agreed to forward. The next tick
+// publishes it if peers see the same host. Otherwise there is a second NAT beyond.
+func (r *Router) SetMappedAddress(address netip.AddrPort) { r.mappedAddress = address }
 
 // isSiteClosed reports whether the leaves of site must be reached through its gateways.
 func (r *Router) isSiteClosed(site model.SiteID) bool {

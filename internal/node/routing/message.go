@@ -106,14 +106,15 @@ func decodeProbe(data []byte, now time.Duration) (message probe, isValid bool) {
 }
 
 func (a *advertisement) getMaxSize() int {
-	return 2 + 8 + 8 + 2*binary.MaxVarintLen64 + 4 + maxAddressSize + 1 + 9*len(a.uplinks) + 1 + 8*len(a.suspects)
+	return 2 + 8 + 8 + 2*binary.MaxVarintLen64 + 6 + maxAddressSize + 1 + 9*len(a.uplinks) + 1 + 8*len(a.suspects)
 }
 
 func (a *advertisement) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(a.origin)), uint64(a.incarnation))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, a.sequence), uint64(a.site))
 	buffer = appendAddress(append(buffer, byte(a.role), packFlags(&a.isClosed, &a.isIsolated)), a.publicAddress)
-	buffer = append(binary.BigEndian.AppendUint16(buffer, a.secondPort), byte(len(a.uplinks)))
+	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, a.secondPort), a.mappedPort)
+	buffer = append(buffer, byte(len(a.uplinks)))
 	for _, uplink := range a.uplinks {
 		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(uplink.neighbor)), uplink.cost)
 	}
@@ -128,7 +129,7 @@ func (d *decoder) readAdvertisement() *advertisement {
 	a := &advertisement{origin: d.readNodeID(), incarnation: model.Incarnation(d.readNodeID()), sequence: d.readUvarint()}
 	a.site, a.role = model.SiteID(d.readUvarint()), role(d.readCount(int(roleLeaf)))
 	d.readFlags(&a.isClosed, &a.isIsolated)
-	a.publicAddress, a.secondPort = d.readAddress(), binary.BigEndian.Uint16(d.readBytes(2))
+	a.publicAddress, a.secondPort, a.mappedPort = d.readAddress(), d.readPort(), d.readPort()
 	for range d.readCount(maxUplinkCount) {
 		a.uplinks = append(a.uplinks, edge{d.readNodeID(), max(d.readByte(), 1)})
 	}
@@ -161,6 +162,8 @@ func (d *decoder) readBytes(size int) (bytes []byte) {
 
 func (d *decoder) readByte() byte { return d.readBytes(1)[0] }
 
+func (d *decoder) readPort() uint16 { return binary.BigEndian.Uint16(d.readBytes(2)) }
+
 func (d *decoder) readNodeID() NodeID { return NodeID(binary.BigEndian.Uint64(d.readBytes(8))) }
 
 func (d *decoder) readFlags(flags ...*bool) {
@@ -190,5 +193,5 @@ func (d *decoder) readAddress() netip.AddrPort {
 	size := d.readCount(16)
 	ip, isValid := netip.AddrFromSlice(d.readBytes(size))
 	d.isMalformed = d.isMalformed || !isValid && size > 0
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(d.readBytes(2)))
+	return netip.AddrPortFrom(ip, d.readPort())
 }

@@ -44,7 +44,7 @@ func (r *Router) lacksOpenDevice() (hasSeveralNATs bool) {
 	for _, member := range r.members {
 		id := GetNodeID(member.Device)
 		subject := r.table.find(id)
-		if r.isOpen(id) || subject != nil && !subject.publicAddress.IsValid() {
+		if r.isOpen(id) || subject != nil && (!subject.publicAddress.IsValid() || subject.mappedPort != 0) {
 			return false
 		}
 		hasSeveralNATs = hasSeveralNATs || subject != nil && subject.publicAddress.Addr() != r.publicAddress.Addr()

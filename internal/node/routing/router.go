@@ -62,8 +62,9 @@ type Router struct {
 
 	// secondPort is opened by a device that punches holes through a NAT. Such a NAT preserves a port for only one
 	// device and destination, and all devices have the same first one.
-	secondPort   uint16
-	otherSubnets []netip.Prefix // see SetSubnets
+	secondPort    uint16
+	mappedAddress netip.AddrPort // see SetMappedAddress
+	otherSubnets  []netip.Prefix // see SetSubnets
 
 	location
 	election

@@ -46,7 +46,7 @@ func makeLargestProbe() probe {
 	address := netip.MustParseAddrPort("[2001:db8::1]:7420")
 	subject := &advertisement{
 		origin: 2 << 56, incarnation: 3, sequence: 1 << 63, site: 1 << 63, role: roleGateway, isClosed: true,
-		publicAddress: address, secondPort: 50000,
+		publicAddress: address, secondPort: 50000, mappedPort: 50001,
 		uplinks: slices.Repeat([]edge{{1 << 56, 5}}, maxUplinkCount), suspects: slices.Repeat([]NodeID{3 << 56}, maxSuspectCount),
 	}
 	return probe{

@@ -189,7 +189,7 @@ func (r *Router) ListContacts() (addresses []string) {
 			continue
 		}
 		if listed, err := netip.ParseAddrPort(member.Address); err == nil {
-			addresses = append(addresses, netip.AddrPortFrom(ip, listed.Port()).String())
+			addresses = append(addresses, netip.AddrPortFrom(ip, cmp.Or(e.mappedPort, listed.Port())).String())
 		}
 	}
 	// The order depends on this device, and not on the age of the advertisements.

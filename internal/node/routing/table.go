@@ -38,8 +38,9 @@ type advertisement struct {
 	isIsolated bool
 	// publicAddress is valid behind a NAT.
 	publicAddress netip.AddrPort
-	secondPort    uint16
-	uplinks       []edge
+	// mappedPort, unless 0, is forwarded to the device from the host of publicAddress.
+	secondPort, mappedPort uint16
+	uplinks                []edge
 	// suspects are the neighbors whose links have failed, whichever end has chosen them.
 	suspects []NodeID
 }
@@ -49,9 +50,13 @@ type edge struct {
 	cost     uint8
 }
 
+func (a *advertisement) hasSameAddresses(other *advertisement) bool {
+	return a.publicAddress == other.publicAddress && a.secondPort == other.secondPort && a.mappedPort == other.mappedPort
+}
+
 func (a *advertisement) hasSameContent(other *advertisement) bool {
 	return a.incarnation == other.incarnation && a.site == other.site && a.role == other.role &&
-		a.isClosed == other.isClosed && a.isIsolated == other.isIsolated && a.publicAddress == other.publicAddress && a.secondPort == other.secondPort &&
+		a.isClosed == other.isClosed && a.isIsolated == other.isIsolated && a.hasSameAddresses(other) &&
 		slices.Equal(a.uplinks, other.uplinks) && slices.Equal(a.suspects, other.suspects)
 }
 
@@ -183,6 +188,9 @@ func (r *Router) storeAdvertisement(change update, sourceTableID uint32, now tim
 		if len(change.suspects) > 0 {
 			r.explorer.resetBackoff()
 		}
+		if p := r.paths[change.origin]; p != nil && p.isFailed && stored != nil && !stored.hasSameAddresses(change.advertisement) {
+			p.nextCheckAt, p.failureCount = 0, 0
+		}
 	}
 	r.table.put(change, sourceTableID)
 	r.hasClosedDevice = r.hasClosedDevice || change.isClosed
@@ -207,6 +215,9 @@ func (r *Router) makeAdvertisement(now time.Duration) *advertisement {
 		return own
 	}
 	own.isClosed, own.publicAddress, own.secondPort = r.IsClosed(now), r.publicAddress, r.secondPort
+	if r.mappedAddress.Addr() == r.publicAddress.Addr() {
+		own.mappedPort = r.mappedAddress.Port()
+	}
 	own.isIsolated = now < r.isolatedUntil
 	for _, p := range r.links {
 		if p.link.isUplink && len(own.uplinks) < maxUplinkCount {

@@ -53,6 +53,20 @@ func (t *Transport) SetSubnets(subnets []netip.Prefix) {
 	t.router.SetSubnets(subnets)
 }
 
+// NeedsPortMapping returns the result of routing.Router.NeedsPortMapping.
+func (t *Transport) NeedsPortMapping() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.router.NeedsPortMapping()
+}
+
+// SetMappedAddress sets the external address, or an invalid one, that the router forwards to the first port.
+func (t *Transport) SetMappedAddress(address netip.AddrPort) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.router.SetMappedAddress(address)
+}
+
 // MarkClosed reports that members cannot reach the advertised address, so that they start on a relay.
 func (t *Transport) MarkClosed() {
 	t.mutex.Lock()
