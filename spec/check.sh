@@ -136,6 +136,15 @@ levels-without-joiner-level             MEMBERS_SUPPORT    -DWITHOUT_JOINER_LEVE
 levels-without-move-level               NEVER_FALLS        -DWITHOUT_MOVE_LEVEL
 levels-reach-merged-higher              reached            -DREACH=MERGED_HIGHER
 
+verdicts-all                    none
+verdicts-without-same-platform  ONLY_FAULTY     -DWITHOUT_SAME_PLATFORM
+verdicts-without-time-limits    ONLY_FAULTY     -DWITHOUT_TIME_LIMITS
+verdicts-without-third-run      ONLY_FAULTY     -DWITHOUT_THIRD_RUN
+verdicts-without-equal-result   VERIFIED_RIGHT  -DWITHOUT_EQUAL_RESULT
+verdicts-limit-plausible-fault  ONLY_FAULTY     -DPLAUSIBLE_FAULT
+verdicts-reach-faulty-refuted   reached         -DREACH=FAULTY_REFUTED
+verdicts-reach-verified         reached         -DREACH=VERIFIED
+
 former-all                     none
 former-without-last-process    SUCCESSOR_CURRENT  -DWITHOUT_LAST_PROCESS
 former-without-listed-process  SUCCESSOR_CURRENT  -DWITHOUT_LISTED_PROCESS
@@ -225,7 +234,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | field-* | lineage-* | levels-* | former-* | catalog-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | levels-* | verdicts-* | former-* | catalog-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in
