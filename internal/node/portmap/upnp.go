@@ -42,11 +42,11 @@ func findUPnP(ctx context.Context, router netip.Addr) (*upnpClient, error) {
 	defer client.Close()
 	search, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(search, client, routerDeviceType, 2)
+	responses, err := ssdp.RawSearch(search, client, routerDeviceType, 2) //nolint:bodyclose // They are parsed from datagrams.
 	if err != nil {
 		return nil, fmt.Errorf("UPnP: search: %w", err)
 	}
-	for _, response := range responses { //nolint:bodyclose // They were parsed from datagrams.
+	for _, response := range responses {
 		if location, err := response.Location(); err == nil && location.Hostname() == router.String() {
 			return connectUPnP(ctx, location, local)
 		}
