@@ -117,21 +117,6 @@ func (p *Parameters) WithClosures(value string) Parameters {
 	return copied
 }
 
-// WithoutClosures returns a copy of p without the version of the closures and their shared input. Two routes that are equal
-// without them are one job. ClosuresOff stays, because a route that ignores closures answers no other request.
-func (p *Parameters) WithoutClosures() Parameters {
-	version, copied := p.Environment[ClosuresVariable], *p
-	if version == ClosuresOff {
-		return copied
-	}
-	if last := len(p.SharedInputs) - 1; last >= 0 && p.SharedInputs[last] == version {
-		copied.SharedInputs = p.SharedInputs[:last]
-	}
-	copied.Environment = maps.Clone(p.Environment)
-	delete(copied.Environment, ClosuresVariable)
-	return copied
-}
-
 // SelectClosures returns the parameters of a route with the default of ClosuresVariable spelled out.
 // [Client.ResolveParameters] then fixes the version, and until then [Parameters.DeriveJobID] returns a random ID.
 func (p *Parameters) SelectClosures() Parameters {

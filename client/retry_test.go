@@ -163,13 +163,3 @@ func TestRunDoesNotRepeatASlowAttempt(t *testing.T) {
 		}
 	})
 }
-
-func TestRoutesAreEqualWithoutTheirClosures(t *testing.T) {
-	digest := "sha256:" + strings.Repeat("ab", 32)
-	earlier := Parameters{SharedInputs: []string{"roads"}}
-	saved := (&Parameters{SharedInputs: []string{"roads", digest}}).WithClosures(digest)
-	off := earlier.WithClosures(ClosuresOff)
-	if !earlier.EqualsParameters(saved.WithoutClosures()) || earlier.EqualsParameters(off.WithoutClosures()) || saved.Environment[ClosuresVariable] != digest {
-		t.Errorf("WithoutClosures returned %+v and %+v", saved.WithoutClosures(), off.WithoutClosures())
-	}
-}

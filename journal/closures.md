@@ -21,7 +21,7 @@ Each event stores the whole index anew, which is quadratic: an index of 2,000 po
 
 A route gets the compiled closures as its last shared input, and that input's digest is the version. So the job's spec shows what it used, the page draws it like any other layer, and a derived ID changes with it. The digest is repeated in an environment variable, which every client, the job stream and the outbox already carry. An argument would have failed the modules of earlier releases in old outbox entries.
 
-A fixed ID must return its outcome, although the closures are part of the spec. Two specs that differ only in the version are therefore one job, and the command and the page warn when the version is outdated. `off` differs from `none` for that reason: a route that was told to ignore closures must not answer a request that was not.
+At first two specs that differed only in the version were one job, so that a fixed ID always returned its outcome, and the command printed a warning. That was a wrong guess: a script that repeats `route/camp-7` got a route through a new flood with exit code 0, and the API gave no sign at all. Such a repetition is now a mismatch. Only the outbox ignores the version, because its attempts are one request. `off` differs from `none` for that reason: a route that was told to ignore closures must not answer a request that was not.
 
 ## What fails loudly
 

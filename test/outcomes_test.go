@@ -52,6 +52,8 @@ func serveCommittedJob(t *testing.T, job *client.Job) user {
 		switch {
 		case request.URL.Path == "/v1/status":
 			_ = json.NewEncoder(writer).Encode(client.Status{Member: true, HasMajority: true})
+		case request.URL.Path == "/v1/closures":
+			_ = json.NewEncoder(writer).Encode(client.ClosureList{Version: client.ClosuresNone})
 		case request.Method == http.MethodGet:
 			_ = json.NewEncoder(writer).Encode(job)
 		default:

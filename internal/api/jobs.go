@@ -89,6 +89,8 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 	case answer.Spec != spec && closure.RemoveClosures(answer.Spec) != closure.RemoveClosures(spec):
 		existing, submitted := convertSpec(closure.RemoveClosures(answer.Spec)), convertSpec(closure.RemoveClosures(spec))
 		return nil, newSpecMismatch(job, submitted, describeParameterDifference(existing.GetParameters(), submitted.GetParameters()))
+	case answer.Spec != spec && closure.GetVersion(answer.Spec) != closure.GetVersion(spec):
+		return nil, newSpecMismatch(job, convertSpec(spec), "version of the closures, which have changed since")
 	case answer.Phases != nil:
 		s.metrics.phases.addJob(answer.Phases)
 	}

@@ -80,14 +80,3 @@ func (s *session) listOmittedRoads(ctx context.Context, references []string, tim
 	}
 	return names
 }
-
-// describeOtherClosures returns a warning if job, which holds the ID of a route with parameters, was planned on other closures, and otherwise "".
-func describeOtherClosures(job *client.Job, parameters *client.Parameters) string {
-	used := cmp.Or(job.Spec.Environment[client.ClosuresVariable], client.ClosuresNone) // A route of an earlier release has no version.
-	expected := cmp.Or(parameters.Environment[client.ClosuresVariable], client.ClosuresNone)
-	if used == expected || expected == client.ClosuresLatest || job.State == client.StateQueued {
-		return ""
-	}
-	return "warning: this job ID already has a route, which was planned with " + client.ClosuresVariable + "=" + used +
-		"; the closures have changed since, so plan it again under a new ID"
-}

@@ -74,9 +74,6 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if job.Spec.Program != program.Digest {
 		console.printNotice("%s", describeOtherRelease(c.Program, job))
 	}
-	if warning := describeOtherClosures(job, &parameters); warning != "" {
-		console.printNotice("%s", warning)
-	}
 	return session.printSavedJob(ctx, console, job)
 }
 

@@ -146,11 +146,11 @@ func (s *session) submitJob(ctx context.Context, submission client.Submission, b
 	if !isResponse || mismatch.Job == nil || !isBuiltinJob(mismatch.Job, builtinName, submission.Input) {
 		return job, err
 	}
-	submitted, existing := submission.Parameters, mismatch.Job.Spec.GetParameters()
-	if builtinName == client.RouteProgram {
-		submitted, existing = submitted.WithoutClosures(), existing.WithoutClosures()
+	existing := mismatch.Job.Spec.GetParameters()
+	if _, hasVersion := existing.Environment[client.ClosuresVariable]; builtinName == client.RouteProgram && !hasVersion {
+		existing = existing.WithClosures(client.ClosuresNone) // Earlier releases had no closures.
 	}
-	if submitted.EqualsParameters(existing) {
+	if submission.EqualsParameters(existing) {
 		return s.getJob(ctx, submission.ID, submission.Wait)
 	}
 	return job, err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,7 +122,6 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 	if job.State != client.StateQueued && job.Spec.Program != b.program.Digest {
 		result.note = describeOtherRelease(b.builtinName, job)
 	}
-	result.note = cmp.Or(describeOtherClosures(job, &submission.Parameters), result.note)
 	if job.Outcome != nil {
 		result.verdict = checkCounted(job.Outcome)
 	}

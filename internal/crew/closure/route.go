@@ -2,6 +2,7 @@ package closure
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -86,8 +87,13 @@ func (s *Service) selectClosures(ctx context.Context, value string) (version str
 	return digest.String(), content, err
 }
 
+// GetVersion returns the version of the closures that a route was planned with. A route of an earlier release had none.
+func GetVersion(spec model.Spec) string {
+	return cmp.Or(spec.Parameters.Decode().Environment[client.ClosuresVariable], client.ClosuresNone)
+}
+
 // RemoveClosures returns the parameters of a route as they were before SetParameters chose a version of the closures.
-// Two submissions that are equal without it are one job, so that repeating an ID returns its outcome although the closures have changed.
+// Two attempts of one outbox entry are equal without it.
 func RemoveClosures(spec model.Spec) model.Spec {
 	values := spec.Parameters.Decode()
 	version := values.Environment[client.ClosuresVariable]
