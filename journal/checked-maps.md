@@ -53,6 +53,8 @@ A separate Dijkstra on node IDs, with one-way streets and 713 turn restrictions,
 - *`--bbox` can clip closures and roads alike.* A segment that left the box was kept, and the flood on its far end was not. The margins are now nested: 0.04° for segments, 0.05° for closures and 0.1° for nodes.
 - *A closure whose mirror image is on the map has swapped axes.* In Nigeria, a national flood layer has one for every district. A layer with any closure near the roads now needs 10° for that.
 - *A layer without roads may keep its start and end.* Every route gets every such layer, and then had two starts.
+- *A point means the nearest road.* One that was 5 m from a footpath and 28 m from the street closed only the path. It now also closes the nearest road of each profile within 50 m, at the price of some needless detours.
+- *A map's keys make a feature harmless.* In a layer without roads, a flood tagged `natural=water` was published with no closure. Every unmarked feature of such a layer is now asked about.
 - *A default name is harmless.* The second flood extent replaced the first.
 
 ## Readers

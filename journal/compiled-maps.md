@@ -44,7 +44,7 @@ The module must hold the whole check, for maps that come as text, and every byte
 | No `bufio.Writer` and `strings.ToValidUTF8` | -15,000 |
 | No inlining in the check (rejected) | +33,000 |
 
-About 10,000 bytes remain below the limit that `TestLargestInputFitsBesideTheModule` enforces. The next large item is `jsontext`, with 129,000 bytes of code.
+About 6,700 bytes remain below the limit that `TestLargestInputFitsBesideTheModule` enforces. The next large item is `jsontext`, with 129,000 bytes of code.
 
 ## What did not help
 

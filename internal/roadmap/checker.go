@@ -48,6 +48,8 @@ type checker struct {
 	records        []record
 	closureCount   int
 	notices        []notice
+	// unmarked counts the map features before the first road, which block nothing.
+	unmarked Question
 	doubtList
 
 	// collections has the index in roadCounts of each document that is a collection. The others share the index 0.

@@ -99,6 +99,12 @@ func (c *checker) checkRole(m *Map) error {
 		return fmt.Errorf("the layer has no road inside --bbox %s, which is WEST,SOUTH,EAST,NORTH", c.bounds)
 	case c.role == RoleRoads:
 		return errors.New("the layer has no road; expected lines, or OpenStreetMap ways with their nodes")
+	case c.unmarked.FeatureCount > 0 && c.makeDoubtTags(geometryKey, "unmarked", causeUnknownFeature) != nil:
+		// A flood may well be tagged as water, so a map's keys do not make a feature of such a layer harmless.
+		c.unmarked.Key, c.unmarked.Values = geometryKey, []string{"unmarked"}
+		c.unmarked.Cause = "the layer has no road, so it is one of closures, and this feature is not marked"
+		c.unmarked.Answer = "answer with --role closures if all geometries block, or --ignore geometry=unmarked if only marked ones do"
+		return &QuestionError{[]Question{c.unmarked}}
 	}
 	return nil
 }

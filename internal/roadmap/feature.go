@@ -176,7 +176,11 @@ func (c *checker) addOtherFeature(f *source.Feature) error {
 			c.addDivider(line, kind)
 		}
 	}
-	if len(f.Parts) > 0 && !geo.IsRing(f.GetPositions(f.Parts[0])) && a.tags.GetValue("barrier") != "" {
+	if kind := a.tags.GetValue("barrier"); len(f.Parts) > 0 && geo.IsRing(f.GetPositions(f.Parts[0])) {
+		if roadblocks[kind] && kind != "yes" && !f.IsOSM {
+			a.doubts = append(a.doubts, doubtTag{"barrier", kind, causeValue})
+		}
+	} else if len(f.Parts) > 0 && kind != "" {
 		c.addBarrierDoubt(f, a, getBlockedProfiles(a.tags),
 			graph.BarrierTolerance/2.0) // a fence along a road does not close it
 	}
@@ -236,6 +240,10 @@ func (c *checker) addAssessedFeature(f *source.Feature, a *assessment) error {
 	case a.marking == markingAbsent && !isMapFeature(f.Tags) && findHazard(f.Tags).Key == "":
 		return c.addUnknownFeature(f, a, conditionNone)
 	}
+	if a.marking == markingAbsent && len(c.builder.Ways) == 0 && !a.isDismissed &&
+		(!f.IsPoint() || a.tags.GetValue("barrier") == "") {
+		c.noteUnmarkedFeature(f)
+	}
 	radius := float64(graph.PositionTolerance)
 	if f.IsPoint() && f.Tags.GetOSMID() <= 0 && !hasKeyIn(f.Tags, siteKeys) {
 		radius = graph.AmbiguousDistance
@@ -244,6 +252,14 @@ func (c *checker) addAssessedFeature(f *source.Feature, a *assessment) error {
 	}
 	c.addDoubt(f, d, radius)
 	return nil
+}
+
+// noteUnmarkedFeature keeps the first feature that may turn out to be an open one in a layer without roads.
+func (c *checker) noteUnmarkedFeature(f *source.Feature) {
+	if c.unmarked.FeatureCount == 0 {
+		c.unmarked.Feature = f.Describe()
+	}
+	c.unmarked.FeatureCount++
 }
 
 // addUnknownFeature asks about a feature that is neither part of a map nor marked.

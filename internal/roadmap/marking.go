@@ -207,14 +207,15 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source
 	value, isOSM, tags := candidate.Value, candidate.IsOSM, f.Tags
 	closes, cause := false, causeNone
 	switch kind {
-	case keyReference, keyRule, keyCondition:
-	case keyNeutral, keyRisk:
+	case keyReference, keyRule:
+	case keyNeutral, keyRisk, keyCondition:
 		closes = !isOSM && describesDamage(value)
-		if !isOSM && kind == keyNeutral && isAlarming(value) {
+		if !isOSM && isAlarming(value) && !containsAny(candidate.Key, []string{"flood", "histor"}) {
 			cause = causeText
 		}
 	case keyName:
-		if closes = describesDamage(value); !isOSM && (isAlarming(value) || hasWord(value, cautionWords) || hasRemark(f.Name)) {
+		if closes = describesDamage(value); !isOSM &&
+			(isAlarming(value) || hasWord(value, cautionWords) || candidate.Key == "name" && hasRemark(f.Name)) {
 			cause = causeText
 		}
 	case keyNote:

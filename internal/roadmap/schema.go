@@ -164,7 +164,9 @@ func classifyKey(key string) keyKind {
 	_, isRuleFamily := parseRule(source.Tag{Key: prefix})
 	_, isRuleSuffix := parseRule(source.Tag{Key: suffix})
 	switch {
-	case key[0] == '@' && !isMember, referenceKeys[prefix], prefix == "name" && suffix != "", prefix == "ref" && suffix != "":
+	case prefix == "name" && suffix != "" && !noteKeys[lastWord], referenceKeys[prefix] && strings.HasSuffix(prefix, "_name"):
+		return keyName
+	case key[0] == '@' && !isMember, referenceKeys[prefix], prefix == "ref" && suffix != "":
 		return keyReference
 	case suffix != "" && (unrelatedKeys[prefix] || unrelatedQualifiers[prefix] && !noteKeys[prefix]):
 		return keyReference

@@ -29,7 +29,7 @@ func TestRouteThroughAClosedSiteIsRefused(t *testing.T) {
 	for _, properties := range []string{
 		`"closed":true,"boundary":"administrative"`, `"impassable":true,"boundary":"hazard"`, `"status":"closed","office":"ngo"`,
 		`"underwater":true,"leisure":"park"`, `"isClosed":1,"landuse":"farmland"`, `"status":"hakuna njia","amenity":"marketplace"`,
-		`"@id":"way/5","closed":true,"leisure":"park","barrier":"fence"`, `"state":"closed","boundary":"administrative"`,
+		`"@id":"way/5","closed":true,"leisure":"park","barrier":"fence"`, `"state":"closed","boundary":"administrative"`, `"barrier":"debris"`,
 	} {
 		encodeInput := func(bottom float64, suffix string) []byte {
 			return encodeRequest(west, east, directRoad, detourRoad, encodeFeature("Polygon", "["+encodeBox(0.001, bottom, 0.003, 0.001)+"]", properties+suffix))

@@ -47,6 +47,16 @@ func TestEveryGeometryOfAClosureLayerBlocks(t *testing.T) {
 	expectSteps(t, "node without tags", slices.Concat(encodeRequest(west, east), bareNode, roads), detourSteps)
 }
 
+func TestUnmarkedMapFeatureInALayerWithoutRoadsIsAskedAbout(t *testing.T) {
+	for _, properties := range []string{`"natural":"water"`, `"emergency":"flood"`, `"created_by":"Ana"`, `"osm_id":7`} {
+		area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", properties)
+		for _, layer := range []string{area, area + encodeFlood("Point", "[1,1]")} {
+			expectQuestionAtPublication(t, []byte(layer), "geometry=unmarked")
+			compileLayer(t, layer, roadmap.Options{Ignore: []string{"geometry=unmarked"}})
+		}
+	}
+}
+
 func TestBareGeometryIsAClosure(t *testing.T) {
 	polygon := `{"coordinates":[` + encodeBox(0.001, -0.001, 0.003, 0.001) + `],"type":"Polygon"}`
 	for _, geometry := range []string{polygon, `{"type":"GeometryCollection","geometries":[` + polygon + "]}",
@@ -64,6 +74,15 @@ func TestRadiusClosesNoLessThanItsPoint(t *testing.T) {
 	for _, radius := range []int{0, 5, 30, 45, 100} {
 		point := encodeFeature("Point", "[0.002,-0.0004]", fmt.Sprintf(`"blocked":true,"radius_m":%d`, radius))
 		expectSteps(t, point, encodeRequest(west, east, directRoad, detourRoad, point), detourSteps)
+	}
+}
+
+func TestPathBesideAPointDoesNotKeepItsRoadOpen(t *testing.T) {
+	path := encodeFeature("LineString", "[[0,-0.0003],[0.004,-0.0003]]", `"highway":"path"`)
+	for position, expectedSteps := range map[string]float64{
+		"[0.002,-0.00025]": detourSteps, "[0.002,-0.0004]": detourSteps, "[0.002,-0.0003]": directSteps, "[0.002,-0.0005]": directSteps,
+	} {
+		expectSteps(t, position, encodeRequest(west, east, directRoad, detourRoad, path, encodeFlood("Point", position)), expectedSteps)
 	}
 }
 

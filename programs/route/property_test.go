@@ -84,6 +84,7 @@ func TestWarningUnderAReferenceKeyIsRefused(t *testing.T) {
 		{"risk", `"collapsed"`}, {"complaint", `"mbaya"`}, {"operator_info2", `"road closed"`}, {"survey:risk", `"bridge collapsed"`},
 		{"reports", `[{"flooded":true}]`}, {"reports", `[{"text":"daraja limevunjika"}]`}, {"survey", `[{"visits":[{"passable":false}]}]`},
 		{"reports", `[{"reason":"bridge collapsed"}]`}, {"closures", `[{"day":1}]`},
+		{"name:en", `"bridge collapsed"`}, {"alt_name", `"closed"`}, {"risk", `"flooded"`}, {"route", `"closed"`},
 	} {
 		properties := fmt.Sprintf(`"@id":"way/1",%q:%s`, test.key, test.value)
 		input, option := encodeAnnotatedMap(properties, 0, ""), fmt.Sprintf(`{"ignore_properties":[%q]}`, strings.ToLower(test.key))

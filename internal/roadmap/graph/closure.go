@@ -176,13 +176,9 @@ func (m *Matcher) matchClosure(s *Shape, isAttached bool) {
 	}
 }
 
-// matchWithin marks the segments within radius metres of centre, and reports whether one of them is a road.
-func (m *Matcher) matchWithin(centre geo.Position, radius float64) (hasRoad bool) {
-	m.VisitWithin(centre, radius, func(segment Segment, _, _ float64) {
-		m.markSegment(segment)
-		hasRoad = hasRoad || !m.isConnector(segment.Edge)
-	})
-	return hasRoad
+// matchWithin marks the segments within radius metres of centre.
+func (m *Matcher) matchWithin(centre geo.Position, radius float64) {
+	m.VisitWithin(centre, radius, func(segment Segment, _, _ float64) { m.markSegment(segment) })
 }
 
 // MeasureRoadDistance returns the distance from p to the nearest road of any kind, or infinity beyond radius.
@@ -196,26 +192,33 @@ func (m *Matcher) MeasureRoadDistance(p geo.Position, radius float64) float64 {
 	return nearest
 }
 
-// matchPoint takes a point that misses every road to mean the nearest one. With a radius, that must be
-// within AmbiguousDistance, so that a point that is accepted without a radius closes no less with one.
+// matchPoint also marks the nearest open road within AmbiguousDistance, since a position from a phone may be nearer to
+// a path than to the road that it means. That excludes a point exactly on a road. One without a radius that is
+// far from every road means the nearest.
 func (m *Matcher) matchPoint(centre geo.Position, radius float64) {
 	if radius > PositionTolerance {
 		m.matchCircle(centre, radius)
-	} else if m.matchWithin(centre, PositionTolerance) {
+	} else {
+		m.matchWithin(centre, PositionTolerance)
+	}
+	if radius >= AmbiguousDistance {
 		return
 	}
-	maxOffset := float64(maxPointOffset)
-	if radius > 0 {
-		maxOffset = AmbiguousDistance
-	}
-	if radius >= maxOffset {
+	nearest := m.MeasureRoadDistance(centre, AmbiguousDistance)
+	if nearest <= CopyTolerance {
 		return
 	}
-	nearest := m.MeasureRoadDistance(centre, maxOffset)
-	if nearest > maxOffset {
+	reach := m.measureOpenDistance(centre, AmbiguousDistance)
+	if reach > AmbiguousDistance {
+		reach = nearest
+	}
+	if reach > AmbiguousDistance && radius == 0 {
+		reach = m.MeasureRoadDistance(centre, maxPointOffset)
+	}
+	if reach <= PositionTolerance || reach > maxPointOffset {
 		return
 	}
-	m.VisitWithin(centre, nearest+RoadHalfWidth, func(segment Segment, _, _ float64) {
+	m.VisitWithin(centre, reach+RoadHalfWidth, func(segment Segment, _, _ float64) {
 		if !m.isConnector(segment.Edge) {
 			m.markSegment(segment)
 		}
