@@ -17,7 +17,7 @@
 - **A listed title holds only while its cells fit.** `Price` must have numbers, `Batch` a digit, `Category` a listed category, `Date` a date. Otherwise the column is asked about. That replaced the search of all text for about 250 words.
 - **The key sets the scope.** `site,item,quantity` is everyone's template, so an answer that could hide a mistake ("equal rows add", "these formulas are right", an untitled last column) holds for one file.
 - **The day is an argument.** Reporting only the range of dates lets the sum object to a running log, but the person could then only count all rows or edit the file daily. With the day, the answer "running log" counts that day's rows. The range remains for a sheet that is moved.
-- **A log is compared with its last sheet.** With "only today's rows", an independent test lost a delivery that was entered a day late, and an undated log still counted twice. A digest for each skipped day would ask about a log's unsent history every day. One linear digest of all earlier rows asks once: it must equal the earlier rows plus the totals of some earlier sheet. The same digest of an undated sheet's first rows finds yesterday's sheet in it.
+- **A log is compared with its last sheet.** With "only today's rows", an independent test lost a delivery that was entered a day late, and an undated log still counted twice. A digest for each skipped day would ask about a log's unsent history every day. One linear digest of all earlier rows asks once: it must equal the earlier rows plus the totals of some earlier sheet. The same digest of an undated sheet without its last rows, or without its first (a log can have its newest row on top), finds yesterday's sheet in it.
 - **Only numbers tell waybills apart.** The same test counted `WB-123` and `123` as two deliveries. Dropping the letters everywhere would fold `A-17` and `B-17` into one copy, so equality uses the whole reference, and difference its numbers.
 - **The order in 03/06/2027 is asked only where it matters.** Each comparison is kept under both orders.
 
@@ -51,8 +51,8 @@ Public files, with model-chosen answers:
 
 | | Old | New |
 | --- | --- | --- |
-| Lines without the file readers and tests | 5,069 | 4,667, with shorter lines |
-| Module | 4,209,327 bytes | 4,178,260 |
+| Lines without the file readers and tests | 5,069 | 4,676, with shorter lines |
+| Module | 4,209,327 bytes | 4,179,425 |
 | 40 rows | 3.0 to 3.3 ms | 3.0 to 3.7 ms |
 | 1,000 rows of stock | 26.1 to 26.3 ms | 12.6 to 17.9 ms |
 | 1,000 deliveries with waybills and remarks | 23.4 to 27.6 ms | 16.2 to 23.3 ms |

@@ -119,10 +119,29 @@ func TestRunningLogCountsEachDayOnce(t *testing.T) {
 	id = counted[slices.IndexFunc(counted, func(sheet client.Sheet) bool { return sheet.State == client.SheetCounted })].ID
 	_, asked = u.sendFile(7, "log.csv", log, "correct", id)
 	requireContains(t, asked.stderr, "rows of earlier days are not those that were sent")
-	_, asked = u.sendFile(7, "log.csv", log, "correct", firstID)
-	u.runRemedy(asked.stderr, "To count it as it is")
+	u.sendFile(0, "log.csv", log, "correct", firstID)
 	u.requireSum(0, "370", yesterday)
 	u.requireSum(0, "100")
+
+	// The template has its answer, so the log of another site needs none.
+	log = "date,site,item,qty received,unit\n" + yesterday + ",Riverside,Rice,5,kg\n"
+	u.sendFile(0, "riverside.csv", log, "submit", "tally", "--add", "--day", yesterday)
+	u.sendFile(0, "riverside.csv", log+today.Format(time.DateOnly)+",Riverside,Rice,2,kg\n", "submit", "tally", "--add")
+	u.requireSum(0, "102")
+}
+
+func TestRunningLogThatCountsAllRowsIsAskedAboutBesideAnEarlierSheet(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, u.runCeres(5, "sum", "--json").stdout).Day)
+	requireNoError(t, err)
+	yesterday := today.AddDate(0, 0, -1).Format(time.DateOnly)
+	log := "date,site,item,qty received,unit\n" + yesterday + ",Hilltop,Rice,300,kg\n"
+	id, _ := u.sendFile(3, "log.csv", log+today.Format(time.DateOnly)+",Hilltop,Rice,100,kg\n", "submit", "tally", "--add")
+	u.runCeres(0, "answer", id, "--answer=file:log=count")
+	u.requireSum(0, "400")
+	u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", yesterday)
+	requireContains(t, u.runCeres(7, "sum").stderr, "the sum of "+yesterday+" may have some of them already")
 }
 
 func TestUndatedRunningLogIsAskedAbout(t *testing.T) {
@@ -130,10 +149,15 @@ func TestUndatedRunningLogIsAskedAbout(t *testing.T) {
 	u := startSingleNode(t)
 	today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, u.runCeres(5, "sum", "--json").stdout).Day)
 	requireNoError(t, err)
-	log := formatSheet("Hilltop", 300)
-	id, _ := u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", today.AddDate(0, 0, -1).Format(time.DateOnly))
+	log, yesterday := formatSheet("Hilltop", 300), today.AddDate(0, 0, -1).Format(time.DateOnly)
+	id, _ := u.sendFile(0, "log.csv", log, "submit", "tally", "--add", "--day", yesterday)
 	u.sendFile(0, "log.csv", log+"Hilltop,Oil,5,l\n", "submit", "tally", "--add")
-	requireContains(t, u.runCeres(7, "sum").stderr, "its first rows are the deliveries of "+id)
+	const header = "site,item,quantity,unit\n"
+	reversedID, _ := u.sendFile(0, "reversed.csv", header+"Riverside,Rice,7,kg\n", "submit", "tally", "--add", "--day", yesterday)
+	u.sendFile(0, "reversed.csv", header+"Riverside,Oil,5,l\nRiverside,Rice,7,kg\n", "submit", "tally", "--add")
+	stderr := u.runCeres(7, "sum").stderr
+	requireContains(t, stderr, "it repeats the deliveries of "+id)
+	requireContains(t, stderr, "it repeats the deliveries of "+reversedID)
 }
 
 func TestWebPageAsksTheQuestionsOfTally(t *testing.T) {

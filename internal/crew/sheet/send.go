@@ -122,12 +122,13 @@ func (r *sending) send(ctx context.Context) (state client.Sheet, loaded *snapsho
 	r.noteSending()
 	var lateErr error
 	hints.Go(func() { lateErr = r.noteLateSheet(ctx, GetDay(r.ID)) })
-	state, references := r.describeAlone(ctx, saved)
+	state, report := r.describeAlone(ctx, saved)
 	if saved.Outcome == nil {
 		go r.claimWhenCommitted(context.WithoutCancel(ctx))
 	}
-	isAlone := r.Event.Sheet == "" && r.claimSites(ctx, r.Event.Day, &state, references)
+	isAlone := r.Event.Sheet == "" && r.claimSites(ctx, r.Event.Day, &state, report.References)
 	hints.Wait()
+	isAlone = isAlone && report.EarlierDigest == 0 // the state of a running log depends on the sheets of earlier days
 	isAlone = isAlone && isNew && isNewContent && !mayHaveOldSheets && r.Event.Reason == "" && (!hasSiteList || r.areListed(ctx, state.Sites))
 	if isAlone || saved.Outcome == nil || lateErr != nil {
 		state.IsProvisional, state.Repeated = state.State == client.SheetCounted, !isNew
@@ -150,7 +151,7 @@ func (r *sending) send(ctx context.Context) (state client.Sheet, loaded *snapsho
 		state.Reason = "if this is another delivery with the same rows, send it under another file name"
 	}
 	if r.Event.Sheet != "" && resolver.IsDay(state.Day) {
-		r.claimSites(ctx, state.Day, &state, references)
+		r.claimSites(ctx, state.Day, &state, report.References)
 	}
 	return state, loaded, err
 }
@@ -180,20 +181,20 @@ func (r *sending) submitJob(ctx context.Context) (_ *model.Answer, isNew bool, _
 }
 
 // describeAlone returns the state that the sheet has without any other.
-func (r *sending) describeAlone(ctx context.Context, saved *model.Answer) (_ client.Sheet, references []string) {
+func (r *sending) describeAlone(ctx context.Context, saved *model.Answer) (_ client.Sheet, report supply.Report) {
 	records := NewRecords(false)
 	records.AddJob(new(r.events.LoadOutput(ctx, r.ID, saved)))
 	state, _ := records.Resolve("").GetSheet(r.ID)
 	if saved.Outcome != nil {
-		references = supply.ParseReport(string(saved.Outcome.Stderr)).References
+		report = supply.ParseReport(string(saved.Outcome.Stderr))
 	}
-	return state, references
+	return state, report
 }
 
 func (r *sending) claimWhenCommitted(ctx context.Context) {
 	if saved, _ := r.events.ReadJob(ctx, r.ID, hintingTimeout); saved != nil && saved.Outcome != nil {
-		state, references := r.describeAlone(ctx, saved)
-		r.claimSites(ctx, r.Event.Day, &state, references)
+		state, report := r.describeAlone(ctx, saved)
+		r.claimSites(ctx, r.Event.Day, &state, report.References)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	expiryPrefix     = "tally: the earliest expiry is "
 	referencesPrefix = "tally: the references are "
 	earlierPrefix    = "tally: the digest of the rows of earlier days is "
-	prefixesPrefix   = "tally: the digests of the first rows are "
+	partialPrefix    = "tally: the digests of parts of the rows are "
 	omissionPrefix   = "tally: note: "
 )
 
@@ -50,10 +50,10 @@ type Report struct {
 	References []string
 	// EarlierDigest covers the deliveries that a running log has left out because they precede Day.
 	EarlierDigest Digest
-	// PrefixDigests are the shortened digests of the first rows, for the last few numbers of rows,
+	// PartialDigests are the shortened digests of the rows without the first few, and without the last few,
 	// if they are deliveries without dates or References.
-	PrefixDigests []uint32
-	Omissions     []Omission
+	PartialDigests []uint32
+	Omissions      []Omission
 }
 
 // FormatStderr returns at most MaxStderrSize bytes. It replaces the omissions that do not fit with their number.
@@ -73,11 +73,11 @@ func (r Report) FormatStderr() string {
 	if r.EarlierDigest != 0 {
 		addLine(earlierPrefix, strconv.FormatUint(uint64(r.EarlierDigest), digestBase))
 	}
-	var prefixes []string
-	for _, digest := range r.PrefixDigests {
-		prefixes = append(prefixes, strconv.FormatUint(uint64(digest), digestBase))
+	var partials []string
+	for _, digest := range r.PartialDigests {
+		partials = append(partials, strconv.FormatUint(uint64(digest), digestBase))
 	}
-	addLine(prefixesPrefix, strings.Join(prefixes, " "))
+	addLine(partialPrefix, strings.Join(partials, " "))
 	const lastLineSize = 100
 	for index, omission := range r.Omissions {
 		if len(stderr)+len(omission) > MaxStderrSize-lastLineSize {
@@ -104,10 +104,10 @@ func ParseReport(stderr string) Report {
 		} else if text, isFound := strings.CutPrefix(line, earlierPrefix); isFound {
 			digest, _ := strconv.ParseUint(text, digestBase, 64)
 			report.EarlierDigest = Digest(digest)
-		} else if text, isFound := strings.CutPrefix(line, prefixesPrefix); isFound {
+		} else if text, isFound := strings.CutPrefix(line, partialPrefix); isFound {
 			for field := range strings.FieldsSeq(text) {
 				digest, _ := strconv.ParseUint(field, digestBase, 32)
-				report.PrefixDigests = append(report.PrefixDigests, uint32(digest))
+				report.PartialDigests = append(report.PartialDigests, uint32(digest))
 			}
 		}
 	}

@@ -2,16 +2,18 @@ package count
 
 import "cepheid.example/ceres/internal/crew/supply"
 
-// maxPrefixCount is the most new rows with which a sum recognizes an undated running log.
-const maxPrefixCount = 50
+// maxNewRowCount is the most new rows with which a sum recognizes an undated running log.
+const maxNewRowCount = 50
 
 // logDigests has, under each decimalMark, what lets a sum compare a running log with the sheets of earlier days.
 type logDigests struct {
 	// earlier covers the rows that were left out because they precede the sheet's day.
 	earlier [2]supply.Digest
 	// prefixes is a ring with the digest of the first n undated deliveries at the index n modulo its length.
-	prefixes [maxPrefixCount + 1][2]supply.Digest
-	rowCount int
+	prefixes [maxNewRowCount + 1][2]supply.Digest
+	// firstPrefixes keeps the digests that the ring has before it wraps.
+	firstPrefixes [maxNewRowCount + 1][2]supply.Digest
+	rowCount      int
 }
 
 func addDigests(digests [2]supply.Digest, r *record) [2]supply.Digest {
@@ -26,14 +28,21 @@ func (d *logDigests) addUndatedRow(r *record) {
 	previous := d.prefixes[d.rowCount%len(d.prefixes)]
 	d.rowCount++
 	d.prefixes[d.rowCount%len(d.prefixes)] = addDigests(previous, r)
+	if d.rowCount <= maxNewRowCount {
+		d.firstPrefixes[d.rowCount] = d.prefixes[d.rowCount]
+	}
 }
 
-// listPrefixes omits the whole sheet, and so also a prefix that only rows of 0 follow.
-func (d *logDigests) listPrefixes(mark decimalMark) (digests []uint32) {
+// listPartialDigests returns the digests of the sheet without its last rows, and without its first rows.
+// It omits that of the whole sheet, which remains if the removed rows are 0.
+func (d *logDigests) listPartialDigests(mark decimalMark) (digests []uint32) {
 	whole := d.prefixes[d.rowCount%len(d.prefixes)][mark]
-	for count := max(1, d.rowCount-maxPrefixCount); count < d.rowCount; count++ {
-		if digest := d.prefixes[count%len(d.prefixes)][mark]; digest != 0 && digest != whole {
-			digests = append(digests, digest.Shorten())
+	for count := 1; count < d.rowCount && count <= maxNewRowCount; count++ {
+		prefix, suffix := d.prefixes[(d.rowCount-count)%len(d.prefixes)][mark], whole-d.firstPrefixes[count][mark]
+		for _, digest := range [...]supply.Digest{prefix, suffix} {
+			if digest != 0 && digest != whole {
+				digests = append(digests, digest.Shorten())
+			}
 		}
 	}
 	return digests

@@ -378,7 +378,7 @@ func (t *table) makeReport() supply.Report {
 		Omissions: t.omissions.listOmissions()}
 	report.EarlierDigest = t.log.earlier[t.mark]
 	if report.References == nil {
-		report.PrefixDigests = t.log.listPrefixes(t.mark)
+		report.PartialDigests = t.log.listPartialDigests(t.mark)
 	}
 	report.FirstDate, report.LastDate, report.EarliestExpiry = t.dates.formatRange()
 	if arguments := (supply.Options{Answers: t.usedOptions.Answers}).FormatArguments(); len(arguments) > 0 {

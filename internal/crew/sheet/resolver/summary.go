@@ -55,9 +55,9 @@ func (s *sheet) makeEvidence() Evidence {
 		evidence.Order = first.originTime.UnixMicro()
 	}
 	for _, f := range s.files {
-		evidence.Keys = append(evidence.Keys, shortenKey(f.ContentKey))
+		evidence.Keys = append(evidence.Keys, shortenKey(f.ContentKey+s.getLogDay()))
 		if f.sent.Fingerprint != "" {
-			evidence.Keys, evidence.LacksFingerprint = append(evidence.Keys, shortenKey(f.sent.Fingerprint)), false
+			evidence.Keys, evidence.LacksFingerprint = append(evidence.Keys, shortenKey(f.sent.Fingerprint+s.getLogDay())), false
 		}
 	}
 	if len(s.rows) > 0 {
@@ -76,6 +76,9 @@ func (s *sheet) makeEvidence() Evidence {
 func (r *Resolution) addEvidence() {
 	r.evidence = map[string][]Evidence{}
 	add := func(evidence Evidence) {
+		if evidence.IsReceived {
+			r.evidence[receivedKeyPrefix+evidence.day] = []Evidence{evidence}
+		}
 		if key := formatLogKey(evidence.LogDigest); evidence.LogDigest != 0 {
 			r.evidence[key] = append(r.evidence[key], evidence)
 		}
