@@ -19,6 +19,12 @@ A sheet is one `tally` job, whose ID ends in a token that the client draws befor
 
 A summary must not hide a late sheet. Its writer first stores a hint and then lists the day. The sender of a late sheet first saves it and then reads that hint, and ends the summary's version if it exists. One of the two sees the other.
 
+## Speed
+
+Sending a sheet fell to 243 ms on field links: the job, and then the claims of its sites, which only its output names. Claiming them beside the job would save about half, but two concurrent senders could then both miss the question.
+
+Summaries alone left a sum of 1,000 sheets among 15,000 at 7.3 s. I had assumed that the transfer dominated. But a reply to a listing scans at most 512 records, selected or not, and each of seven members had 45,000 with the hints: about 100 round trips. A larger budget would hold the event loop for longer than today's 2 ms. So a member now answers one request in up to 16 such steps, each with its own reply, unless the mesh is congested. The sum takes 1.75 s. An index of IDs by prefix would make it independent of the history, and needs a new store format.
+
 ## The property test
 
 `TestSumEqualsWhatTheCrewsMeant` plays crews who know what they mean, on three services over an in-memory mesh with crashes at any step, outboxes that flush in any order and twice, clocks six hours apart, and forks. A coordinator answers only what a sum asks. Each sum without a question must equal the model, which shares no code with the resolver. With `-seeds 1500` it compares about 21,000 sums, after 7,700 answers, 9,100 interrupted requests and 1,400 merges.

@@ -383,3 +383,32 @@ func settleStoredSheets(t *testing.T, nodeClient *client.Client, day string) {
 		return true
 	})
 }
+
+func TestReplacementChangesOnlyItsOwnSites(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100)+"Quarry,Rice,200,kg\n", "submit", "tally")
+	_, recount := u.sendFile(7, "recount.csv", formatSheet("Hilltop", 110), "submit", "tally")
+	u.runRemedy(recount.stderr, "the totals of Quarry stay")
+	u.requireSum(0, "310")
+}
+
+func TestEqualDeliveriesWithAQuestionOfTallyAreAskedAbout(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	const content = "Site,Item,Qty received,Unit,Hali\nClinic,Rice,500,kg,x\n"
+	id, _ := u.sendFile(3, "truck1.csv", content, "submit", "tally")
+	u.sendFile(3, "truck2.csv", content, "submit", "tally")
+	u.runCeres(0, "answer", id, "--answer", "column:hali=ignore")
+	u.runCeres(7, "answer")
+	u.requireSum(7, "500")
+}
+
+func TestConnectedAttachedSenderEndsAnAcceptance(t *testing.T) {
+	t.Parallel()
+	_, members, attached := startAttachedMesh(t, harness.Config{NodeCount: 3}, 1)
+	headquarters, sender := makeUser(t, members[0]), makeUser(t, attached[0])
+	sender.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "submit", "tally")
+	headquarters.runCeres(0, "sites", "accept")
+	waitUntil(t, "the sum waits for the sender again", func() bool { return headquarters.runProgram(executable, "sum").exitCode == 10 })
+}

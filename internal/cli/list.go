@@ -96,6 +96,9 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
+		if isMerged {
+			return writer.mergeOutput(job, state.ReplacedSites)
+		}
 		return writer.writeJob(job)
 	})
 	for _, state := range states {

@@ -16,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // jobWriter writes a listing in one of the formats of the list command.
@@ -51,8 +52,6 @@ func (w *jobWriter) writeJob(job *client.ListedJob) error {
 		return writeJSONLine(w.output, job)
 	case "csv":
 		return w.writeRow(w.makeJobRow(job))
-	case "merged-csv":
-		return w.mergeOutput(job)
 	}
 	_, err := fmt.Fprintf(w.output, "%s\t%s\t%s\n", escapeLine(job.ID), job.State, escapeLine(describeResult(job.Result)))
 	return err
@@ -106,8 +105,8 @@ func formatParameters(spec *client.Spec) string {
 	return string(encoded)
 }
 
-// mergeOutput writes all rows of a job's output or none, and names on stderr each job that it leaves out.
-func (w *jobWriter) mergeOutput(job *client.ListedJob) error {
+// mergeOutput writes all rows of a job's output but those of replacedSites, or none, and names on stderr each job that it leaves out.
+func (w *jobWriter) mergeOutput(job *client.ListedJob, replacedSites []string) error {
 	rows, err := w.parseOutput(job.Result)
 	if err != nil {
 		state := client.Sheet{ID: job.ID, State: client.SheetRejected, Reason: strings.TrimPrefix(err.Error(), notCountedPrefix)}
@@ -122,7 +121,9 @@ func (w *jobWriter) mergeOutput(job *client.ListedJob) error {
 		err = w.writeRow(append([]string{"job_id"}, w.header...))
 	}
 	for _, row := range rows[1:] {
-		err = cmp.Or(err, w.writeRow(append([]string{job.ID}, row...)))
+		if !slices.ContainsFunc(replacedSites, func(site string) bool { return supply.FoldSite(site) == supply.FoldSite(row[0]) }) {
+			err = cmp.Or(err, w.writeRow(append([]string{job.ID}, row...)))
+		}
 	}
 	return err
 }

@@ -175,7 +175,7 @@ func (s *Service) fillAcceptance(ctx context.Context, stored *resolver.Event, de
 	}
 	stored.RecoveryEpoch, stored.HasRefusedFork = loaded.conditions.RecoveryEpoch, loaded.conditions.HasRefusedFork
 	return stored.ListAbsentDevices(), runConcurrently(stored.Absences, func(absence resolver.Absence) error {
-		_, err := s.events.Append(ctx, formatAcceptedID(absence.Device, absence.Number), nil)
+		_, err := s.events.Append(ctx, formatEndID(absence.Device, absence.Number), nil)
 		return err
 	})
 }

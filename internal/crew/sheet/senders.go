@@ -119,25 +119,23 @@ func formatSenderID(device string, number int, action resolver.Action) string {
 	return fmt.Sprint(senderPrefix, device, "/", number, "/", action)
 }
 
-// formatAcceptedID names the hint that tells a returning device of an acceptance. Its next registration ends that.
-func formatAcceptedID(device string, number int) string {
-	return fmt.Sprint(hintPrefix, "accepted/", device, "/", number)
+// formatEndID names the hint that a person has retired a registration, or accepted its device's absence.
+// A device that finds it registers anew, which ends both.
+func formatEndID(device string, number int) string {
+	return fmt.Sprint(hintPrefix, "ended/", device, "/", number)
 }
 
-// isRegistrationEnded reports whether a person has retired the registration number of this device, or accepted its absence.
 func (s *Service) isRegistrationEnded(ctx context.Context, number int) (bool, error) {
-	device := s.getShortDeviceID()
-	var isEnded atomic.Bool
-	err := runConcurrently([]string{formatSenderID(device, number, resolver.ActionRetire), formatAcceptedID(device, number)}, func(id string) error {
-		saved, err := s.events.ReadJob(ctx, id, 0)
-		isEnded.CompareAndSwap(false, saved != nil)
-		return err
-	})
-	return isEnded.Load(), err
+	saved, err := s.events.ReadJob(ctx, formatEndID(s.getShortDeviceID(), number), 0)
+	return saved != nil, err
 }
 
 func (s *Service) retireSender(ctx context.Context, device string, number int) error {
-	_, err := s.events.Append(ctx, formatSenderID(device, number, resolver.ActionRetire), encodeJSON(resolver.Event{Action: resolver.ActionRetire, Device: device, Number: number}))
+	_, err := s.events.Append(ctx, formatEndID(device, number), nil)
+	if err == nil {
+		retirement := resolver.Event{Action: resolver.ActionRetire, Device: device, Number: number}
+		_, err = s.events.Append(ctx, formatSenderID(device, number, resolver.ActionRetire), encodeJSON(retirement))
+	}
 	return err
 }
 
@@ -150,6 +148,9 @@ func (s *Service) register(ctx context.Context) error {
 	}
 	for ; ; registration.Number++ {
 		isEnded, err := s.isRegistrationEnded(ctx, registration.Number)
+		if !isEnded && err == nil { // a recovery may have lost only the hint
+			isEnded, err = s.hasHint(ctx, formatSenderID(registration.Device, registration.Number, resolver.ActionRetire))
+		}
 		if err != nil {
 			return err
 		}
@@ -251,7 +252,8 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 			return err == nil
 		}
 	}
-	if sender.wasQueried.Swap(false) && sender.isChecked && s.isRegistered() {
+	// No query reaches an attached device, so a person may accept its absence while it is connected.
+	if (sender.wasQueried.Swap(false) || status.IsAttached) && sender.isChecked && s.isRegistered() {
 		isEnded, err := s.isRegistrationEnded(ctx, sender.get().Number)
 		sender.isChecked = !isEnded && err == nil
 	}

@@ -33,18 +33,29 @@ func (k contentKeys) getKey(f *file) string {
 
 // isReceived reports whether the quantities are goods that have arrived, so that equal ones may arrive again.
 func (f *file) isReceived() bool {
-	return f.Report.Kind == supply.KindReceived || f.sent.IsDelivery && f.Report.Kind != supply.KindStock
+	return f.Report.Kind == supply.KindReceived || f.hasReceivedEqual || f.sent.IsDelivery && f.Report.Kind != supply.KindStock
 }
 
 // foldCopies creates the sheets. files is in order.
 func (r *Resolution) foldCopies(files []*file) {
 	keys, byKey := makeContentKeys(files), map[copyKey][]*sheet{}
+	isReceivedKey := map[string]bool{}
+	for _, f := range files {
+		isReceivedKey[keys.getKey(f)] = isReceivedKey[keys.getKey(f)] || f.Report.Kind == supply.KindReceived
+	}
+	for _, f := range files {
+		f.hasReceivedEqual = f.State != client.SheetCounted && !f.sent.IsConverted && isReceivedKey[keys.getKey(f)]
+	}
 	for _, f := range files {
 		if original := r.files[f.sent.CopyOf]; original != nil && (!f.sent.IsDuplicate || original.day == f.day) {
 			continue
 		}
 		key := copyKey{FindScope(f.ID, f.day, ""), keys.getKey(f), f.assignment}
-		index := slices.IndexFunc(byKey[key], func(s *sheet) bool { return r.isCopy(f, s) && !r.isAbandoned(s, f) })
+		isMatch := func(s *sheet) bool { return r.isCopy(f, s) && !r.isAbandoned(s, f) }
+		index := slices.Index(byKey[key], r.findSheet(f.sent.Sheet)) // a recount stays with its own sheet
+		if index < 0 || !isMatch(byKey[key][index]) {
+			index = slices.IndexFunc(byKey[key], isMatch)
+		}
 		if index < 0 {
 			index, byKey[key] = len(byKey[key]), append(byKey[key], &sheet{day: f.day, scope: FindScope(f.ID, f.day, r.prefix)})
 			r.sheets = append(r.sheets, byKey[key][index])

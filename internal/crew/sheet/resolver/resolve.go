@@ -21,6 +21,8 @@ type file struct {
 	assignment *Event
 	hasDay     bool // day is computed
 	isDisputed bool // assignments contradict each other
+	// hasReceivedEqual means that it has no result, and that another run has read its content as quantities received.
+	hasReceivedEqual bool
 	// allDays holds each day for which an assigned file was sent, or to which it was ever assigned.
 	allDays []string
 	order   int64
