@@ -115,6 +115,12 @@ func (r *Router) findHop(p *path, previous NodeID, now time.Duration) (hop *path
 	return hop, shortcut
 }
 
+// ContactsFirst reports whether this device would ever send a first datagram to the listed address of device.
+// If not, its failure to reach that address says nothing about it.
+func (r *Router) ContactsFirst(device model.DeviceID) bool {
+	return !r.isActive || r.isInOwnSite(GetNodeID(device)) || !r.isUDPBlocked && (!r.usesGateways || !r.isSiteClosed(r.site))
+}
+
 // isLeftToGateways reports whether p joins two sites and ends at a leaf of a closed one. Such a path remains from
 // the leaf's start, and traffic would keep its mapping or stream open forever.
 func (r *Router) isLeftToGateways(p *path) bool {

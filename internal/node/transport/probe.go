@@ -77,7 +77,8 @@ func (t *Transport) handleProbe(s *session, f frame, now time.Duration) bool {
 	}
 	path := s.getRoute()
 	// A device that this view does not list has no listed address to fail.
-	if member := t.view.findMember(s.device.id); member != nil && Probe(f.body[0])&ProbeListedAddress != 0 {
+	if member := t.view.findMember(s.device.id); member != nil && Probe(f.body[0])&ProbeListedAddress != 0 &&
+		t.router.ContactsFirst(member.Device) {
 		if listed := t.resolver.resolve(member.Address, now); listed != path.remote {
 			path = route{remote: listed}
 		}

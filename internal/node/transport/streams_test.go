@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,17 @@ func TestContactWithoutUDPIsReachedOverAStream(t *testing.T) {
 	if report := dialer.GetRoutingReport(); !report.IsUDPBlocked || !report.IsClosed {
 		t.Errorf("report is %+v; expected IsUDPBlocked and IsClosed", report)
 	}
+
+	// The dialer reaches no listed address, so it must not let the check of one fail.
+	members := []*model.Member{{Peer: *withAddress(acceptor.peer, "127.0.0.1:9"), Site: 1}, {Peer: *dialer.peer, Site: 2}}
+	dialer.SetDropFilter(func(destination netip.AddrPort) bool { return destination.Port() == 9 })
+	slices.SortFunc(members, func(left, right *model.Member) int { return left.Device.Compare(right.Device) })
+	dialer.SetMembers(1, members)
+	waitUntil(t, "the echo", func() bool {
+		acceptor.SendProbe(sender, ProbeListedAddress)
+		acceptor.Flush()
+		return len(acceptor.TakeEchoes()) > 0
+	})
 }
 
 func TestStreamClosesIfUDPAnswers(t *testing.T) {
