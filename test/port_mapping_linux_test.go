@@ -14,30 +14,32 @@ import (
 	"cepheid.example/ceres/client"
 )
 
-// listenUDP opens a socket in the namespace. The thread that has entered it ends with its goroutine.
-func (n namespace) listenUDP(address string) (socket *net.UDPConn, err error) {
-	target, err := os.Open(fmt.Sprintf("/proc/%s/ns/net", n))
-	if err != nil {
-		return nil, err
+// listenUDP opens a socket in the namespace. The thread returns to its own afterwards and must not end,
+// because Pdeathsig would kill every process that any test has started from it.
+func (n namespace) listenUDP(t *testing.T, address string) *net.UDPConn {
+	t.Helper()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var files [2]*os.File
+	for index, process := range [...]string{string(n), "thread-self"} {
+		file, err := os.Open(fmt.Sprintf("/proc/%s/ns/net", process))
+		requireNoError(t, err)
+		defer file.Close()
+		files[index] = file
 	}
-	defer target.Close()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread()
-		if err = unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err == nil {
-			socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
-		}
-	}()
-	<-done
-	return socket, err
+	requireNoError(t, unix.Setns(int(files[0].Fd()), unix.CLONE_NEWNET))
+	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
+	if err := unix.Setns(int(files[1].Fd()), unix.CLONE_NEWNET); err != nil {
+		panic(err) // Other tests would run in the wrong namespace.
+	}
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	return socket
 }
 
 // serveNATPMP lets the router answer requests for its address and for UDP mappings (RFC 6886). It always grants mappedPort.
 func (c *camp) serveNATPMP(publicHost string, mappedPort uint16) {
-	socket, err := c.router.listenUDP(c.subnet + ".1:5351")
-	requireNoError(c.network.t, err)
-	c.network.t.Cleanup(func() { socket.Close() })
+	socket := c.router.listenUDP(c.network.t, c.subnet+".1:5351")
 	go func() {
 		for request := make([]byte, 12); ; {
 			_, source, err := socket.ReadFromUDPAddrPort(request)
