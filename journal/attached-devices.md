@@ -40,12 +40,15 @@ The transport is unreliable, so a call is a request, polls every 400 ms, and a r
 - **Encoding.** `encoding/gob` repeats its type descriptions in every message that may be lost, and JSON changes strings that are not UTF-8. The codec of package `wire` already had most of the types, and a test by reflection fails if a type gains a field that it drops.
 - **The router must not see these sessions.** It takes silence for a broken path, and would probe each sleeping phone. A flag in the handshake's statement keeps both ends off it.
 - **Choice of a proxy.** The first member that answers returns 16 referrals in an order that is a hash of both IDs, those of the device's site first. The device then races the first four. Otherwise all devices that were started with one `--peer` would stay on it, beyond its 2,048 sessions.
+- **The first answer was not enough behind a NAT.** In camps behind NATs, two of three devices with a member beside them settled on a public one, which sees only the NAT's address and so refers them to no local member. A device with a distant proxy now runs discovery for 2 s, then every 5 minutes, while its calls go on. It pings only members of its own site then: a search of all 16 referrals costs a handshake each, which alone would exceed 25 B/s.
 
 ## Results
 
 | Measurement | Result |
 | --- | --- |
 | 6 members and 18 attached devices on links of 25 ms with 1% loss. 15 go off, half of them by SIGKILL, and then a member dies. | 200 of 200 jobs committed, median 0.18 s, slowest 4.9 s; the field size stayed 6 |
+| A request to a proxy that has died, or has left by SIGTERM, on a link of 25 ms | Committed after 2.3 and 2.2 s |
+| A 3 MB input at 5 Mbit/s, whose proxy is killed or frozen after 2.5 s | 11.0 and 11.2 s, against 6.5 s without a fault: the upload starts again |
 | An idle device beside 5 members, 120 s | 7.0 B/s sent and 7.5 B/s received; 3 exchanges a minute; 48 thread wake-ups a minute in the process |
 | Its memory | 5.6 MiB anonymous, 30 MiB resident with the executable's pages |
 

@@ -67,8 +67,12 @@ type Client struct {
 	// unfit is a proxy that a call asks to replace.
 	unfit *connection
 	// checkDone is closed when the running or else the next check has ended, and checkedAt is the end of the latest.
-	checkDone             chan struct{}
-	checkedAt, searchedAt time.Time
+	checkDone chan struct{}
+	checkedAt time.Time
+	// searchedAt is the end of the latest search, or zero if a call has lost the proxy since.
+	searchedAt time.Time
+	// hasAttached means that some proxy could serve, and isImproving that improveProxy is running.
+	hasAttached, isImproving bool
 }
 
 // NewClient returns a client. The caller starts Run, and passes each frame to HandleFrame.

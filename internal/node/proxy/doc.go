@@ -17,5 +17,6 @@
 //
 // A call that hears nothing from its proxy for silenceTimeout starts a search. So does an unanswered keepalive, and a
 // proxy that lacks a majority or disk space. A search pings the contacts a few at a time, the preferred ones first, and
-// takes the first member that can serve, which among those is the one with the shortest round trip.
+// takes the first member that can serve, which among those is the one with the shortest round trip. If that is in
+// another site, the device then looks for one in its own, also by discovery, and repeats that every referralInterval.
 package proxy

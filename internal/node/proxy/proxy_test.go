@@ -18,14 +18,14 @@ import (
 
 // testMember answers a request with its own address, after the duration that the request names.
 type testMember struct {
-	peer                      *model.Peer
-	server                    *Server
-	isDead, lacksMajority     atomic.Bool
-	requestCount, activeCount atomic.Int32
+	peer                         *model.Peer
+	server                       *Server
+	isDead, lacksMajority, isFar atomic.Bool
+	requestCount, activeCount    atomic.Int32
 }
 
 func (m *testMember) HandlePing(context.Context, *model.Peer, *wire.ProxyPing) *wire.ProxyPong {
-	return &wire.ProxyPong{IsMember: true, HasMajority: !m.lacksMajority.Load(), HasDiskSpace: true, IsNear: true}
+	return &wire.ProxyPong{IsMember: true, HasMajority: !m.lacksMajority.Load(), HasDiskSpace: true, IsNear: !m.isFar.Load()}
 }
 
 func (m *testMember) HandleRequest(ctx context.Context, _ *model.Peer, request []byte) []byte {
@@ -176,6 +176,29 @@ func TestCutOffDeviceFailsQuicklyAndReturnsByItself(t *testing.T) {
 		time.Sleep(maxSearchBackoff + 2*silenceTimeout)
 		if proxy, _ := mesh.client.GetProxy(); proxy == nil {
 			t.Error("the device has no proxy; expected the member that has returned")
+		}
+	})
+}
+
+func TestDeviceReturnsToItsSiteThroughDiscovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 16, 25*time.Millisecond, 0)
+		near := mesh.members["member 15"]
+		for _, member := range mesh.members {
+			member.isFar.Store(member != near)
+		}
+		near.isDead.Store(true)
+		mesh.requireCall(t, 0, time.Second)
+		mesh.sentCount.Store(0)
+		time.Sleep(time.Hour)
+		if count := mesh.sentCount.Load(); count > 4*60 {
+			t.Errorf("the device has sent %d frames in an hour; expected at most 240 without a member in its site too", count)
+		}
+		near.isDead.Store(false)
+		mesh.client.AddContact(near.peer.Address)
+		time.Sleep(referralInterval + keepaliveInterval + silenceTimeout)
+		if proxy := mesh.requireCall(t, 0, time.Second); proxy != near {
+			t.Errorf("the proxy is %s; expected %s", proxy.peer.Address, near.peer.Address)
 		}
 	})
 }

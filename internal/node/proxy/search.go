@@ -29,6 +29,7 @@ const (
 	rankMember
 	rankMajority
 	rankCanServe
+	rankNear
 )
 
 func rankPong(pong *wire.ProxyPong) int {
@@ -39,8 +40,10 @@ func rankPong(pong *wire.ProxyPong) int {
 		return rankMember
 	case !pong.HasDiskSpace:
 		return rankMajority
+	case !pong.IsNear:
+		return rankCanServe
 	}
-	return rankCanServe
+	return rankNear
 }
 
 // Run finds a proxy and sends the keepalives, until ctx ends.
@@ -64,77 +67,100 @@ func (c *Client) Run(ctx context.Context) {
 // checkProxy pings the proxy, searches if that cannot serve, and returns the rank of the result.
 func (c *Client) checkProxy(ctx context.Context, referredAt *time.Time) (rank int) {
 	c.mutex.Lock()
-	current, isUnfit, hasSearched := c.current, c.current != nil && c.current == c.unfit, !c.searchedAt.IsZero()
-	isRecent := time.Since(c.searchedAt) < referralInterval
+	previous, isUnfit, isFirst := c.current, c.current != nil && c.current == c.unfit, !c.hasAttached
+	hasSearchedLately := time.Since(c.searchedAt) < referralInterval
 	c.unfit = nil
 	c.mutex.Unlock()
-	defer c.finishCheck()
+	defer c.finishCheck(false)
 
-	ping := c.config.MakePing()
-	var avoided *model.Peer
-	switch {
-	case isUnfit:
-		avoided = current.peer
-	case current != nil:
-		ping.RequestsReferrals = time.Since(*referredAt) >= referralInterval
-		peer, pong := c.pingContacts(ctx, []*model.Peer{current.peer}, &ping, nil, nil)
+	if previous != nil && !isUnfit {
+		keepalive := probe{contacts: []*model.Peer{previous.peer}, requestsReferrals: time.Since(*referredAt) >= referralInterval, targetRank: rankMember}
+		peer, pong := c.pingContacts(ctx, keepalive)
 		c.adoptProxy(peer, pong)
-		if rank = rankPong(pong); rank != rankNone && ping.RequestsReferrals {
+		rank = rankPong(pong)
+		if rank >= rankCanServe && keepalive.requestsReferrals {
 			*referredAt = time.Now()
+			c.improveProxy(ctx, pong, false)
 		}
 		// While disks are full everywhere, only a refused request is worth a search.
-		if rank == rankCanServe && (pong.IsNear || pong.NearCount == 0) || rank == rankMajority && isRecent {
+		if rank >= rankCanServe || rank == rankMajority && hasSearchedLately {
 			return rank
 		}
 	}
-	knownContacts := c.config.ListContacts()
-	rank, *referredAt = c.searchProxy(ctx, avoided), time.Now()
-	// Many devices may be started with the address of one member. Its referrals spread them over their sites.
-	if rank == rankCanServe && !hasSearched && !slices.Equal(knownContacts, c.config.ListContacts()) {
-		c.finishCheck()
-		rank = c.searchProxy(ctx, nil)
+	search := probe{requestsReferrals: true, targetRank: rankCanServe, discovered: c.discovered}
+	if isUnfit {
+		search.avoided, search.contacts = previous.peer, []*model.Peer{previous.peer}
+	}
+	search.addContacts(c.config.ListContacts())
+	c.config.OnSearch(true)
+	peer, pong := c.pingContacts(ctx, search)
+	c.adoptProxy(peer, pong)
+	rank, *referredAt = rankPong(pong), time.Now()
+	c.config.OnSearch(rank < rankMajority)
+	c.mutex.Lock()
+	c.searchedAt, c.hasAttached = time.Now(), c.hasAttached || rank >= rankCanServe
+	c.mutex.Unlock()
+	// The nearby member that a call has just left would answer first.
+	if rank >= rankCanServe && !isUnfit {
+		c.improveProxy(ctx, pong, isFirst)
 	}
 	return rank
 }
 
-// searchProxy prefers any other member that can serve to avoided, which may be nil.
-func (c *Client) searchProxy(ctx context.Context, avoided *model.Peer) (rank int) {
-	ping := c.config.MakePing()
-	ping.RequestsReferrals = true
-	var contacts []*model.Peer
-	if current, _ := c.GetProxy(); current != nil && avoided != nil {
-		contacts = append(contacts, current)
+// improveProxy looks for a member in the device's site, while calls go on. Behind a NAT, only discovery finds one.
+// If spreads is set, it also leaves an equal proxy for a preferred one: many devices may be started with one member's address.
+func (c *Client) improveProxy(ctx context.Context, pong *wire.ProxyPong, spreads bool) {
+	if pong.IsNear && !spreads {
+		return
 	}
-	for _, address := range c.config.ListContacts() {
-		if !slices.ContainsFunc(contacts, func(contact *model.Peer) bool { return contact.Address == address }) {
-			contacts = append(contacts, &model.Peer{Address: address})
+	count := int(pong.NearCount)
+	if count == 0 && spreads {
+		count = searchBatchSize
+	}
+	search := probe{requestsReferrals: true, targetRank: rankNear, discovered: c.discovered, awaitsDiscovery: true}
+	search.addContacts(pong.Referrals[:min(count, len(pong.Referrals))])
+	c.finishCheck(true)
+	c.config.OnSearch(!pong.IsNear)
+	defer c.config.OnSearch(false)
+	if peer, other := c.pingContacts(ctx, search); rankPong(other) > rankPong(pong) || spreads && rankPong(other) == rankPong(pong) {
+		c.adoptProxy(peer, other)
+	}
+}
+
+// probe is the argument of pingContacts.
+type probe struct {
+	contacts          []*model.Peer
+	requestsReferrals bool
+	// The first answer of targetRank ends the probe. That of avoided, which may be nil, counts as rankMajority at most.
+	targetRank int
+	avoided    *model.Peer
+	// discovered adds contacts. With awaitsDiscovery, the probe goes on after all others have answered.
+	discovered      <-chan string
+	awaitsDiscovery bool
+}
+
+func (p *probe) addContacts(addresses []string) {
+	for _, address := range addresses {
+		if !slices.ContainsFunc(p.contacts, func(contact *model.Peer) bool { return contact.Address == address }) {
+			p.contacts = append(p.contacts, &model.Peer{Address: address})
 		}
 	}
-	c.config.OnSearch(true)
-	peer, pong := c.pingContacts(ctx, contacts, &ping, avoided, c.discovered)
-	c.adoptProxy(peer, pong)
-	c.config.OnSearch(rankPong(pong) < rankMajority)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.searchedAt = time.Now()
-	return rankPong(pong)
 }
 
 // pingContacts returns the best member that answers, or nil twice. It waits silenceTimeout for the last contact.
-func (c *Client) pingContacts(ctx context.Context, contacts []*model.Peer, ping *wire.ProxyPing, avoided *model.Peer,
-	discovered <-chan string,
-) (best *model.Peer, bestPong *wire.ProxyPong) {
-	id, inbox, closeInbox := c.openInbox(len(contacts) + maxDiscoveredContacts)
+func (c *Client) pingContacts(ctx context.Context, p probe) (best *model.Peer, bestPong *wire.ProxyPong) {
+	maxContactCount, ping := len(p.contacts)+maxDiscoveredContacts, c.config.MakePing()
+	id, inbox, closeInbox := c.openInbox(maxContactCount)
 	defer closeInbox()
-	encoded := frame{kindPing, id, wire.ProxyPingFormat.Append(nil, ping)}.encode()
+	ping.RequestsReferrals = p.requestsReferrals
+	encoded := frame{kindPing, id, wire.ProxyPingFormat.Append(nil, &ping)}.encode()
 	sentTimes, answered := map[*model.Peer]time.Time{}, map[string]bool{}
-	deadline, bestRank, maxContactCount := time.Now().Add(silenceTimeout), rankNone, len(contacts)+maxDiscoveredContacts
-	sendPings := func() {
-		newCount := 0
-		for _, contact := range contacts {
+	deadline, bestRank := time.Now().Add(silenceTimeout), rankNone
+	sendPings := func(newCount int) {
+		for _, contact := range p.contacts {
 			sentAt, isSent := sentTimes[contact]
-			if !isSent && newCount < searchBatchSize {
-				newCount, deadline = newCount+1, time.Now().Add(silenceTimeout)
+			if !isSent && newCount > 0 {
+				newCount, deadline = newCount-1, time.Now().Add(silenceTimeout)
 			} else if !isSent || answered[contact.Address] || time.Since(sentAt) < pingRepeatInterval {
 				continue
 			}
@@ -142,18 +168,20 @@ func (c *Client) pingContacts(ctx context.Context, contacts []*model.Peer, ping 
 			c.config.Link(contact, encoded)
 		}
 	}
-	sendPings()
+	sendPings(searchBatchSize)
 	ticker := time.NewTicker(searchInterval)
 	defer ticker.Stop()
-	for bestRank < rankCanServe && (len(answered) < len(contacts) || len(contacts) == 0) && time.Now().Before(deadline) {
+	for bestRank < p.targetRank && (len(answered) < max(len(p.contacts), 1) || p.awaitsDiscovery) && time.Now().Before(deadline) {
 		select {
 		case <-ctx.Done():
 			return nil, nil
 		case <-ticker.C:
-			sendPings()
-		case address := <-discovered:
-			if len(contacts) < maxContactCount && !slices.ContainsFunc(contacts, func(contact *model.Peer) bool { return contact.Address == address }) {
-				contacts = slices.Insert(contacts, 0, &model.Peer{Address: address})
+			sendPings(searchBatchSize)
+		case address := <-p.discovered:
+			if count := len(p.contacts); count < maxContactCount {
+				p.addContacts([]string{address})
+				p.contacts = slices.Concat(p.contacts[count:], p.contacts[:count])
+				sendPings(len(p.contacts) - count)
 			}
 		case received := <-inbox:
 			pong, err := wire.ProxyPongFormat.Decode(received.body)
@@ -161,7 +189,7 @@ func (c *Client) pingContacts(ctx context.Context, contacts []*model.Peer, ping 
 				continue
 			}
 			answered[received.from.Address] = true
-			rank, isAvoided := rankPong(pong), avoided != nil && received.from.Device == avoided.Device
+			rank, isAvoided := rankPong(pong), p.avoided != nil && received.from.Device == p.avoided.Device
 			if isAvoided {
 				rank = min(rank, rankMajority)
 			}
@@ -193,15 +221,16 @@ func (c *Client) dropProxy(silent *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == silent {
-		c.current, c.pong, c.checkedAt = nil, nil, time.Time{}
+		c.current, c.pong, c.searchedAt = nil, nil, time.Time{}
 	}
 }
 
-func (c *Client) finishCheck() {
+func (c *Client) finishCheck(isImproving bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	close(c.checkDone)
-	c.checkDone, c.checkedAt = make(chan struct{}), time.Now()
+	c.checkDone, c.isImproving = make(chan struct{}), isImproving
+	c.checkedAt = time.Now()
 	select {
 	case <-c.wakeups: // Its sender has waited for this check.
 	default:
@@ -233,7 +262,7 @@ func (c *Client) acquireProxy(ctx context.Context, failed *connection) *connecti
 	defer c.mutex.Unlock()
 	// The first wait may be for a check that has started before the failure.
 	for waitCount := 0; waitCount < 2 && ctx.Err() == nil && (c.current == nil || c.current == failed); waitCount++ {
-		if time.Since(c.searchedAt) < minCheckInterval && !c.checkedAt.IsZero() {
+		if time.Since(c.searchedAt) < minCheckInterval {
 			break
 		}
 		c.unfit = c.current
@@ -247,7 +276,7 @@ func (c *Client) RefreshProxy(ctx context.Context) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case time.Since(c.checkedAt) < minCheckInterval:
+	case time.Since(c.checkedAt) < minCheckInterval || c.isImproving:
 	case rankPong(c.pong) < rankMajority && !c.searchedAt.IsZero():
 		c.wake()
 	default:
