@@ -33,7 +33,7 @@ A member's tests of jobs, shared files and both clients run unchanged on attache
 
 ## Calls
 
-The transport is unreliable, so a call is a request, polls every 400 ms, and a response that the proxy keeps until it is released. The polls are also the failure detector: 2 s without any frame starts a search. A proxy has no state for a device between calls, so 16,000 idle devices cost the members one session each and 800 pings a second in all.
+The transport is unreliable, so a call is a request, polls every 400 ms, and a response that the proxy keeps until it is released. The polls are also the failure detector: 2 s without any frame starts a search. A proxy has almost no state for a device between calls, so 16,000 idle devices cost the members one session each and 800 pings a second in all.
 
 - **Blobs** use the existing exchange in both directions, with its congestion control. The proxy fetches a job's blobs before it submits, so no receipt depends on a phone. A response above 48 KiB, such as a page of a listing, is a blob too: as one fragmented message it would have had the priority of quorum traffic, and no congestion control.
 - **A blob transfer stays inside its call.** The exchange may wait minutes for a silent source, so the device goes on polling, and a silence cancels the transfer.
@@ -62,6 +62,18 @@ Not measured: any mesh of more than 24 processes. The ping and its answer have n
 | `ceres leave` writes a marker, and a second command converts the stopped directory. | Three steps, and the marker is wrong once the node has been restarted in between. |
 | **One request to the running node**, which leaves and then replaces its driver, as it does after a fork. | Chosen. The proof that nothing depends on the device is the one that `leave` has just made. |
 
-The device takes a new ID both ways, because the view has recorded the old one's departure, and a new member has an empty store. It also stops being a sender: in a small mesh every member is one, and an attached sender that never sends would keep each day's sum incomplete until midnight.
+The device takes a new ID both ways, because the view has recorded the old one's departure, and a new member has an empty store. It also stops being a sender: in a small mesh every member is one, and sums would wait for a phone that never sends whenever it is off.
 
 The test of revocation found that sums went on waiting for a revoked sender, member or not. They read a list of revoked IDs that the policy no longer keeps, and know a sender by eight digits that do not name its key. `ceres revoke` now retires the sender.
+
+## Sums ask attached senders
+
+At first an attached device answered no poll, and settled a day only by declaring it finished after midnight. A test as a crew showed why that fails. With one phone that had sent a sheet, today's sum was incomplete all day, so headquarters had to accept the phone's absence while it was connected. It never went away, so nothing ended that acceptance. It later left the range and queued 900 kg, and the sum was complete with 1 kg of 901.
+
+| Option | Verdict |
+| --- | --- |
+| A connected device ends an acceptance that names it. | Safe, but today's sum is then never complete. |
+| The keepalive says that the outbox is empty, and the proxy answers for the device. | The flag is up to 20 s old, so a sheet that is queued just after a cut is missed. A lease would make queueing wait for 20 s. |
+| **The sum asks.** A round over the tree finds the members that have attached senders, the summing member calls those, and they call their devices. | Chosen. Each answer follows its query. Only senders are woken, and only by a sum. It costs every sum a second round beside the first, and 2 s while a sender has been off for under 45 s. |
+
+A device can still miss a sum without noticing, as when it sleeps. So it also reads whether it was accepted after each query, after each change of proxy, and every 5 minutes by the wall clock.

@@ -18,7 +18,7 @@ A device may queue sheets only while sums wait for it. It registers by an event,
 
 A listing is no snapshot: it can have a declaration, and lack a sheet that was saved before it in a shard that was read earlier. So a declaration counts only if an earlier listing has found it, and the sum lists again when it meets a new one.
 
-An acceptance first ended only with the view's record of the absence. A device that had just gone off, or that a resize had removed, has none, so its next absence was covered too. The acceptance now names its registration and leaves a hint, on which the returning device registers anew. An attached sender reads that hint every 15 s, because it answers no query and may be accepted while it is connected. So today's sum stays complete beside one only briefly. The cure is for a proxy to pass the query on to its devices.
+An acceptance first ended only with the view's record of the absence. A device that had just gone off, or that a resize had removed, has none, so its next absence was covered too. The acceptance now names its registration and leaves a hint, on which the returning device registers anew. An attached sender first read that hint every 15 s, because it answered no query and could be accepted while it was connected. Its proxy now [passes the query on](attached-devices.md#sums-ask-attached-senders).
 
 `resize` removes missing devices from the view. The node therefore records the members of a small mesh as an event first.
 

@@ -63,17 +63,18 @@ func TestRevocationAndInviteReplacementShutOutAttachedDevices(t *testing.T) {
 	lost.runCeres(0, "sites", "register")
 	lost.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
 	shortID := lost.getStatus().DeviceID[:8]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(attached[:1], harness.DropBothWays, 0)))
 	requireContains(t, headquarters.runCeres(10, "sum").stderr, shortID)
 
 	requireContains(t, headquarters.runCeres(0, "revoke", shortID).stderr, "removed it")
 	headquarters.requireSum(0, "100")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	waitUntil(t, "the device learns of its revocation", func() bool { return hasProblem(t, attached[0], "revoked") })
 	requireRefusal(t, attached[0])
 	commitJobs(t, attached[1].GetEndpoint().Client, "other/", 3)
 	// The refusals of a revoked device are no fork.
 	requireEqual(t, len(headquarters.getStatus().Problems), 0)
 
-	// A revoked member is no proxy, even after a restart and if no other member is in range.
 	headquarters.runCeres(0, "revoke", members[3].GetDeviceID())
 	replacement := headquarters.runCeres(0, "invite", "--replace").stdout
 	waitUntil(t, "the device needs the new invite", func() bool { return hasProblem(t, attached[1], "invite_replaced") })
@@ -87,6 +88,8 @@ func TestRevocationAndInviteReplacementShutOutAttachedDevices(t *testing.T) {
 		_, err := os.Stat(policyPath)
 		return err == nil
 	})
+
+	// A revoked member is no proxy, even after a restart and if no other member is in range.
 	attached[1].Kill()
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition([]*harness.Node{attached[1], members[3]}, harness.DropBothWays, 0)))
 	requireNoError(t, os.Remove(filepath.Join(other.dataDirectory, "peers")))

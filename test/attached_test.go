@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -105,12 +107,17 @@ func TestSumsWaitForTheOutboxOfAnAttachedSender(t *testing.T) {
 	bystander.requireSum(0, "100") // An attached device that has sent no sheet delays no sum.
 
 	sender.runCeres(0, "sites", "register")
+	// A connected sender answers through its proxy, whichever device asks.
+	for _, node := range cluster.ListNodes() {
+		makeUser(t, node).requireSum(0, "100")
+	}
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(attached, harness.DropBothWays, 0)))
 	waitUntil(t, "both devices miss their proxies", func() bool { return hasProblem(t, attached[0], "no_proxy") && hasProblem(t, attached[1], "no_proxy") })
 	_, refusal := bystander.sendFile(6, "stock.csv", formatSheet("River", 7), "submit", "tally", "--queue")
 	requireContains(t, refusal.stderr, "no sum would wait")
 	sender.sendFile(9, "stock.csv", formatSheet("Quarry", 900), "submit", "tally", "--queue")
-	requireContains(t, headquarters.runCeres(10, "sum").stderr, sender.getStatus().DeviceID[:8])
+	shortID := sender.getStatus().DeviceID[:8]
+	requireContains(t, headquarters.runCeres(10, "sum").stderr, shortID)
 	requireContains(t, sender.runCeres(6, "doctor").stdout, "reaches no member")
 
 	attached[0].Kill()
@@ -118,8 +125,22 @@ func TestSumsWaitForTheOutboxOfAnAttachedSender(t *testing.T) {
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	waitUntil(t, "the outbox is empty", func() bool { return sender.getStatus().QueuedJobs == 0 })
 	sender.requireSum(0, "1000")
-	requireContains(t, headquarters.runCeres(10, "sum").stdout, "1000") // It answers no poll, and its day has not ended.
+	waitUntil(t, "the sender answers again", func() bool { return headquarters.runProgram(executable, "sum").exitCode == 0 })
+
+	// An acceptance ends with the device's return, although it has noticed no absence.
+	requireNoError(t, syscall.Kill(attached[0].GetProcessID(), syscall.SIGSTOP))
+	requireContains(t, headquarters.runCeres(0, "sites", "accept", "--json").stdout, shortID)
+	requireNoError(t, syscall.Kill(attached[0].GetProcessID(), syscall.SIGCONT))
+	headquarters.requireSum(0, "1000")
+	waitUntil(t, "the device has registered again", func() bool {
+		return headquarters.runProgram(executable, "get", sheet.FormatSenderPrefix(shortID)+"/2/register").exitCode == 0
+	})
+	attached[0].Kill()
+	requireContains(t, headquarters.runCeres(10, "sum").stderr, shortID)
+	requireNoError(t, cluster.StartNode(t.Context(), attached[0]))
+	sender.waitUntilReady()
 	sender.runCeres(0, "leave")
+	attached[0].Kill()
 	headquarters.requireSum(0, "1000")
 	arguments := []string{"export", t.TempDir()}
 	for _, node := range cluster.ListNodes() {

@@ -404,11 +404,13 @@ func TestEqualDeliveriesWithAQuestionOfTallyAreAskedAbout(t *testing.T) {
 	u.requireSum(7, "500")
 }
 
-func TestConnectedAttachedSenderEndsAnAcceptance(t *testing.T) {
+func TestAcceptanceDoesNotCoverAConnectedAttachedSender(t *testing.T) {
 	t.Parallel()
 	_, members, attached := startAttachedMesh(t, harness.Config{NodeCount: 3}, 1)
 	headquarters, sender := makeUser(t, members[0]), makeUser(t, attached[0])
 	sender.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "submit", "tally")
+	waitUntil(t, "the sender answers the sum", func() bool { return headquarters.runProgram(executable, "sum").exitCode == 0 })
 	headquarters.runCeres(0, "sites", "accept")
-	waitUntil(t, "the sum waits for the sender again", func() bool { return headquarters.runProgram(executable, "sum").exitCode == 10 })
+	attached[0].Kill()
+	requireContains(t, headquarters.runCeres(10, "sum").stderr, "has sent sheets for Hilltop")
 }

@@ -10,4 +10,6 @@ func (*fakeDevice) QueryMembers(context.Context, model.Query) (model.QueryResult
 	return model.QueryResult{Objections: map[model.DeviceID]bool{{1}: false, {2}: false, {3}: false}}, nil
 }
 
+func (*fakeDevice) SetAnswersQueries(bool) {}
+
 func (*fakeDevice) SetQueryResponder(func(string) bool) {}

@@ -14,7 +14,6 @@ import (
 	"cepheid.example/ceres/internal/node/discovery"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/proxy"
-	"cepheid.example/ceres/internal/node/transport"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
@@ -27,9 +26,9 @@ const attachedPolicyName = "policy"
 type attachment struct {
 	*driver
 	client *proxy.Client
-	// policy has the RetainedKeys only in admissionPolicy. policyDigest belongs to the goroutine of client.Run, as does search.
+	// policy has the RetainedKeys only in admissionPolicy. search and proxyDevice belong to the goroutine of client.Run.
 	policy, admissionPolicy atomic.Pointer[model.Policy]
-	policyDigest            uint64
+	policyDigest            atomic.Uint64
 	policyChanged           signal
 	search                  *discovery.Service
 	proxyDevice             model.DeviceID
@@ -78,12 +77,11 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 	a.loadPolicy()
 	a.client = proxy.NewClient(proxy.Config{
 		Link: d.sendProxyFrame, ListContacts: a.listAddresses, OnPong: a.applyPong, OnSearch: a.setSearching,
-		MakePing: func() wire.ProxyPing { return wire.ProxyPing{Site: n.config.hashSite(), PolicyDigest: a.policyDigest} },
+		MakePing: func() wire.ProxyPing {
+			return wire.ProxyPing{Site: n.config.hashSite(), PolicyDigest: a.policyDigest.Load(), AnswersQueries: n.answersQueries.Load()}
+		},
 	})
-	d.setProxyHandler(func(from *model.Peer, frame []byte) {
-		n.counters.messagesReceived.Add(1)
-		a.client.HandleFrame(from, frame)
-	})
+	d.startProxyServer(a.client.Caller, queryAnswerer{d})
 	d.goroutines.Go(func() {
 		a.client.Run(d.context)
 		a.setSearching(false)
@@ -92,20 +90,6 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 	d.goroutines.Go(d.runCollector)
 	n.driver.Store(d)
 	return nil
-}
-
-func (d *driver) setProxyHandler(handle func(from *model.Peer, frame []byte)) {
-	d.transport.SetHandler(transport.Proxy, func(messages []transport.Message) {
-		for _, message := range messages {
-			handle(message.From, message.Payload)
-		}
-	})
-}
-
-// sendProxyFrame sends a small frame twice, because a loss would delay a client until the next poll.
-func (d *driver) sendProxyFrame(to *model.Peer, frame []byte) {
-	d.transport.SendRedundantly(to, transport.Proxy, frame)
-	d.transport.Flush()
 }
 
 // listAddresses returns the latest referrals, and then the configured peers.
@@ -132,6 +116,7 @@ func (a *attachment) setSearching(isSearching bool) {
 }
 
 func (a *attachment) applyPong(member *model.Peer, pong *wire.ProxyPong) {
+	a.node.counters.messagesReceived.Add(1)
 	if member.Device != a.proxyDevice {
 		a.proxyDevice = member.Device
 		a.node.logger.Info("attached to a member", "proxy", member.Device, "address", member.Address, "has_majority", pong.HasMajority)
@@ -141,7 +126,7 @@ func (a *attachment) applyPong(member *model.Peer, pong *wire.ProxyPong) {
 	}
 	// A member without a majority may not know of a revocation.
 	if pong.Policy != nil && pong.HasMajority {
-		a.policyDigest = pong.PolicyDigest
+		a.policyDigest.Store(pong.PolicyDigest)
 		a.policy.Store(pong.Policy)
 	}
 	if policy, applied := a.policy.Load(), a.admissionPolicy.Load(); policy.InviteGeneration != applied.InviteGeneration ||

@@ -47,6 +47,9 @@ func (n *Node) QueryMembers(ctx context.Context, request model.Query) (model.Que
 	if d.attachment != nil {
 		return d.attachment.queryMembers(ctx, request)
 	}
+	if request.IncludesAttached {
+		return d.queryAllDevices(ctx, request.Text)
+	}
 	return call(ctx, d, func(done func(model.QueryResult)) { d.core.QueryMembers(request, done) })
 }
 
@@ -56,6 +59,9 @@ func (n *Node) SetQueryResponder(objectsTo func(query string) bool) {
 }
 
 func (n *Node) objectsTo(query string) bool {
+	if query == respondersQuery {
+		return len(n.responders.listPeers()) > 0
+	}
 	objectsTo := n.queryResponder.Load()
 	return objectsTo == nil || (*objectsTo)(query)
 }

@@ -13,6 +13,7 @@ import (
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/node/proxy"
+	"cepheid.example/ceres/internal/node/transport"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
@@ -23,16 +24,30 @@ const maxInlineResponseSize = 48 << 10
 // proxyService makes the requests of attached devices as this member's own, under the same limits.
 type proxyService struct{ *driver }
 
-func (d *driver) startProxyService() {
-	server := proxy.NewServer(d.sendProxyFrame, proxyService{d})
-	d.setProxyHandler(server.HandleFrame)
+// startProxyServer passes each frame to both sides of the calls, which ignore the kinds of the other.
+func (d *driver) startProxyServer(caller *proxy.Caller, handler proxy.Handler) {
+	d.caller = caller
+	server := proxy.NewServer(d.sendProxyFrame, handler)
+	d.transport.SetHandler(transport.Proxy, func(messages []transport.Message) {
+		for _, message := range messages {
+			server.HandleFrame(message.From, message.Payload)
+			caller.HandleFrame(message.From, message.Payload)
+		}
+	})
 	d.goroutines.Go(func() {
 		<-d.context.Done()
 		_ = server.Close() // It never fails.
 	})
 }
 
+// sendProxyFrame sends a small frame twice, because a loss would delay a client until the next poll.
+func (d *driver) sendProxyFrame(to *model.Peer, frame []byte) {
+	d.transport.SendRedundantly(to, transport.Proxy, frame)
+	d.transport.Flush()
+}
+
 func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wire.ProxyPing) *wire.ProxyPong {
+	s.node.responders.recordPing(from, ping.AnswersQueries)
 	status, err := tryCall(ctx, s.driver, 0, func(done func(model.Status)) { done(s.core.GetStatus()) })
 	if err != nil {
 		return nil
@@ -118,6 +133,8 @@ func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request 
 		}
 	case wire.ProxyQueryMembers:
 		response.QueryResult, err = takeAddress(n.QueryMembers(ctx, request.Query))
+	case wire.ProxyQueryAttached:
+		response.QueryResult = &model.QueryResult{Objections: s.queryPeers(ctx, n.responders.listPeers(), request.Query.Text)}
 	case wire.ProxyReadView:
 		if !n.GetStatus().HasMajority { // The device first looks for a member with a current view.
 			response.Cause = model.CauseNoMajority

@@ -43,6 +43,8 @@ func newFakeDevice() *fakeDevice {
 	return &fakeDevice{module: testModule, causes: map[string]model.Cause{}, savedInputs: map[string]string{}, onSubmit: func() {}}
 }
 
+func (*fakeDevice) SetAnswersQueries(bool) {}
+
 func (*fakeDevice) SetQueryResponder(func(string) bool) {}
 
 func (*fakeDevice) ClaimDiskSpace(int64) error { return nil }

@@ -28,6 +28,8 @@ const (
 	maxOpenMeshSize = maxSmallMeshSize / 2
 	// senderTimeout bounds one attempt to update the device's events.
 	senderTimeout = 20 * time.Second
+	// attachedCheckInterval is how often an attached sender that no query reaches reads whether its registration has ended.
+	attachedCheckInterval = 5 * time.Minute
 )
 
 // storedSender is the content of Config.StatePath, so its JSON names never change.
@@ -49,6 +51,8 @@ type senderState struct {
 	mutex          sync.Mutex
 	path           string
 	value, written storedSender
+	// reportAwaited receives value.IsAwaited. An attached device that no sum waits for is not woken by their queries.
+	reportAwaited func(isAwaited bool)
 
 	// isMeshInUse means that some device is known to send or sum sheets.
 	isMeshInUse atomic.Bool
@@ -60,6 +64,9 @@ type senderState struct {
 	isChecked, hasReadUsage bool
 	isLeaveInProgress       bool
 	enrolled                map[string]bool
+	// checkedProxy and checkedTime describe the latest such read of an attached device.
+	checkedProxy model.DeviceID
+	checkedTime  time.Time
 	// doubtedDay and doubtTime describe the latest check of the clock, so that a wrong one causes few queries.
 	doubtedDay string
 	doubtTime  time.Time
@@ -72,6 +79,7 @@ func (s *senderState) load(path string) {
 		s.value = storedSender{IsAwaited: true, IsLeaving: true}
 	}
 	s.written = s.value
+	s.reportAwaited(s.value.IsAwaited)
 }
 
 func (s *senderState) get() storedSender {
@@ -85,6 +93,7 @@ func (s *senderState) update(change func(*storedSender)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change(&s.value)
+	s.reportAwaited(s.value.IsAwaited)
 	if s.value == s.written || s.path == "" {
 		return nil
 	}
@@ -252,8 +261,13 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 			return err == nil
 		}
 	}
-	// No query reaches an attached device, so a person may accept its absence while it is connected.
-	if (sender.wasQueried.Swap(false) || status.IsAttached) && sender.isChecked && s.isRegistered() {
+	// An attached device may miss a sum, and be accepted as absent, without noticing: it has slept, or its proxy has died.
+	now := time.Now().Round(0)
+	mayBeAccepted := status.Proxy != nil && (status.Proxy.Device != sender.checkedProxy || now.Sub(sender.checkedTime).Abs() > attachedCheckInterval)
+	if (sender.wasQueried.Swap(false) || mayBeAccepted) && sender.isChecked && s.isRegistered() {
+		if mayBeAccepted {
+			sender.checkedProxy, sender.checkedTime = status.Proxy.Device, now
+		}
 		isEnded, err := s.isRegistrationEnded(ctx, sender.get().Number)
 		sender.isChecked = !isEnded && err == nil
 	}

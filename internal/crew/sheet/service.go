@@ -30,6 +30,7 @@ type Device interface {
 	ReadView(ctx context.Context) (node.View, error)
 	QueryMembers(ctx context.Context, query model.Query) (model.QueryResult, error)
 	SetQueryResponder(objectsTo func(query string) bool)
+	SetAnswersQueries(answersQueries bool)
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.
@@ -78,6 +79,7 @@ func NewService(device Device, config Config) *Service {
 		tally: event.NewProgram(func() ([]byte, error) { return programs.Load(ProgramName) }), wakeups: make(chan struct{}, 1),
 	}
 	s.loader.slot = make(chan struct{}, 1)
+	s.sender.reportAwaited = device.SetAnswersQueries
 	s.sender.load(config.StatePath)
 	s.getTime()
 	device.SetQueryResponder(s.objectsTo)

@@ -1,11 +1,12 @@
 // Package proxy carries the requests of an attached device to one member, its proxy, and moves them to another.
 //
 // Requests and responses are opaque here. Each request must be safe to repeat, at any member, because a call that
-// loses its proxy starts again at the next. So a proxy keeps nothing for a device between calls, and no view lists one.
+// loses its proxy starts again at the next. So no view lists an attached device, and the loss of a proxy loses nothing.
+// Members make the same calls to pass a query to attached devices.
 //
 // # Frames
 //
-// A frame is its kind (1 byte), the ID of its call (8) and a body. The device sends first, and the member only answers.
+// A frame is its kind (1 byte), the ID of its call (8) and a body. The caller sends first, and the server only answers.
 //
 //	ping      → pong       the keepalive, and the probe of a search
 //	request   → response   or busy, if the member has too many calls

@@ -110,14 +110,14 @@ func (c *Client) checkProxy(ctx context.Context, referredAt *time.Time) (rank in
 // improveProxy looks for a member in the device's site, while calls go on. Behind a NAT, only discovery finds one.
 // If spreads is set, it also leaves an equal proxy for a preferred one: many devices may be started with one member's address.
 func (c *Client) improveProxy(ctx context.Context, pong *wire.ProxyPong, spreads bool) {
-	if pong.IsNear && !spreads {
+	if pong.IsNear && (!spreads || pong.NearCount == 0) {
 		return
 	}
 	count := int(pong.NearCount)
 	if count == 0 && spreads {
 		count = searchBatchSize
 	}
-	search := probe{requestsReferrals: true, targetRank: rankNear, discovered: c.discovered, awaitsDiscovery: true}
+	search := probe{requestsReferrals: true, targetRank: rankNear, discovered: c.discovered, awaitsDiscovery: true, interrupts: c.wakeups}
 	search.addContacts(pong.Referrals[:min(count, len(pong.Referrals))])
 	c.finishCheck(true)
 	c.config.OnSearch(!pong.IsNear)
@@ -137,6 +137,7 @@ type probe struct {
 	// discovered adds contacts. With awaitsDiscovery, the probe goes on after all others have answered.
 	discovered      <-chan string
 	awaitsDiscovery bool
+	interrupts      <-chan struct{}
 }
 
 func (p *probe) addContacts(addresses []string) {
@@ -165,7 +166,7 @@ func (c *Client) pingContacts(ctx context.Context, p probe) (best *model.Peer, b
 				continue
 			}
 			sentTimes[contact] = time.Now()
-			c.config.Link(contact, encoded)
+			c.link(contact, encoded)
 		}
 	}
 	sendPings(searchBatchSize)
@@ -175,6 +176,8 @@ func (c *Client) pingContacts(ctx context.Context, p probe) (best *model.Peer, b
 		select {
 		case <-ctx.Done():
 			return nil, nil
+		case <-p.interrupts:
+			return best, bestPong
 		case <-ticker.C:
 			sendPings(searchBatchSize)
 		case address := <-p.discovered:
@@ -260,8 +263,8 @@ func (c *Client) wake() {
 func (c *Client) acquireProxy(ctx context.Context, failed *connection) *connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// The first wait may be for a check that has started before the failure.
-	for waitCount := 0; waitCount < 2 && ctx.Err() == nil && (c.current == nil || c.current == failed); waitCount++ {
+	// The first waits may be for a check that has started before the failure, and for its improveProxy.
+	for waitCount := 0; waitCount < 3 && ctx.Err() == nil && (c.current == nil || c.current == failed); waitCount++ {
 		if time.Since(c.searchedAt) < minCheckInterval {
 			break
 		}
@@ -289,5 +292,12 @@ func (c *Client) AddContact(address string) {
 	select {
 	case c.discovered <- address:
 	default:
+	}
+}
+
+// AnnounceChange sends a ping at once, so that the proxy learns of a change in its fields. If that is lost, the keepalive repeats it.
+func (c *Client) AnnounceChange() {
+	if peer, _ := c.GetProxy(); peer != nil {
+		c.link(peer, frame{kind: kindPing, body: wire.ProxyPingFormat.Append(nil, new(c.config.MakePing()))}.encode())
 	}
 }

@@ -18,9 +18,9 @@ const (
 	maxPingCount  = 64
 )
 
-// Handler is the member's side of the calls. Its methods may block, and run concurrently.
+// Handler is the answering side of the calls. Its methods may block, and run concurrently.
 type Handler interface {
-	// HandlePing returns nil if the member cannot tell its state.
+	// HandlePing returns nil if the device is no member, or cannot tell its state.
 	HandlePing(ctx context.Context, from *model.Peer, ping *wire.ProxyPing) *wire.ProxyPong
 	// HandleRequest returns the response. ctx lasts until the device has released the call, or has fallen silent.
 	HandleRequest(ctx context.Context, from *model.Peer, request []byte) []byte

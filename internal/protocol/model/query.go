@@ -6,6 +6,8 @@ type Query struct {
 	Text string
 	// EndsAtMajority ends the query once more than half of the present members have answered without an objection.
 	EndsAtMajority bool
+	// IncludesAttached makes the node also ask the attached devices that answer queries. The core ignores it.
+	IncludesAttached bool
 }
 
 // QueryResult holds answers that were given after the query began.

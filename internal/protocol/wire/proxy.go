@@ -18,6 +18,8 @@ type ProxyPing struct {
 	// PolicyDigest is the latest ProxyPong.PolicyDigest that the device has applied.
 	PolicyDigest      uint64
 	RequestsReferrals bool
+	// AnswersQueries asks the member to pass on the queries that include attached devices.
+	AnswersQueries bool
 }
 
 // ProxyPong describes a member and its mesh. Its size does not depend on the number of members.
@@ -38,7 +40,7 @@ type ProxyPong struct {
 func codeProxyPing(c *coder, ping *ProxyPing) {
 	codeUint(c, &ping.Site)
 	codeRandomUint(c, &ping.PolicyDigest)
-	codeBool(c, &ping.RequestsReferrals)
+	codeFlags(c, &ping.RequestsReferrals, &ping.AnswersQueries)
 }
 
 func codeProxyPong(c *coder, pong *ProxyPong) {
@@ -63,6 +65,8 @@ const (
 	ProxyUpdateCatalog                       // Change and CatalogDigest; Cause, CatalogDigest and Catalog
 	ProxyQueryMembers                        // Query; QueryResult
 	ProxyReadView                            // View
+	// ProxyQueryAttached comes from a member. Another member passes it to its attached devices, and such a device answers it.
+	ProxyQueryAttached // Query; QueryResult
 	ProxyOperationCount
 )
 
@@ -126,9 +130,9 @@ func codeProxyRequest(c *coder, request *ProxyRequest) {
 		codeList(c, &request.Change.Writes, codeCatalogWrite)
 		codeList(c, &request.Change.Entries, codeCatalogEntryPointer)
 		codeDigest(c, &request.CatalogDigest)
-	case ProxyQueryMembers:
+	case ProxyQueryMembers, ProxyQueryAttached:
 		codeString(c, &request.Query.Text)
-		codeBool(c, &request.Query.EndsAtMajority)
+		codeFlags(c, &request.Query.EndsAtMajority, &request.Query.IncludesAttached)
 	case ProxyReadView, ProxyOperationCount:
 	}
 }

@@ -157,6 +157,8 @@ func (d *Device) GetView() node.View {
 	return view
 }
 
+func (*Device) SetAnswersQueries(bool) {}
+
 // SetQueryResponder keeps the function.
 func (d *Device) SetQueryResponder(objectsTo func(string) bool) { d.responder.Store(&objectsTo) }
 
