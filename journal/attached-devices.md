@@ -18,6 +18,8 @@ Fewer views, lazy placement, aggregation by site and a standby leader each leave
 | A SIGTERM lowers the field size. | | Rejected. 25 devices could commit while 75 restart behind a cut. |
 | **They do not count**, just as a phone with only the web page does not. | Measured below | Chosen. No rule of the protocol changes. The price is that many phones without a majority of the members commit nothing. |
 
+The first option is in the history, as a patch against 83571f4, in the commit "journal: keep the prototype that counts attached devices by polls".
+
 Because the core sees an attached device's request as the proxy's own, the simulator, the mutation switches and the Spin model have no new rule to cover.
 
 ## Where the seam is
@@ -49,10 +51,11 @@ The transport is unreliable, so a call is a request, polls every 400 ms, and a r
 | 6 members and 18 attached devices on links of 25 ms with 1% loss. 15 go off, half of them by SIGKILL, and then a member dies. | 200 of 200 jobs committed, median 0.18 s, slowest 4.9 s; the field size stayed 6 |
 | A request to a proxy that has died, or has left by SIGTERM, on a link of 25 ms | Committed after 2.3 and 2.2 s |
 | A 3 MB input at 5 Mbit/s, whose proxy is killed or frozen after 2.5 s | 11.0 and 11.2 s, against 6.5 s without a fault: the upload starts again |
+| 200 devices beside 7 members on loopback | No view change; 13 to 49 devices for each member; 4.3 MiB of proportional set size each; a sum that asks 100 senders takes under 0.1 s. After two members were killed, one job on each device committed within 2.2 s in all. |
 | An idle device beside 5 members, 120 s | 7.0 B/s sent and 7.5 B/s received; 3 exchanges a minute; 48 thread wake-ups a minute in the process |
 | Its memory | 5.6 MiB anonymous, 30 MiB resident with the executable's pages |
 
-Not measured: any mesh of more than 24 processes. The ping and its answer have no field that grows with the mesh.
+Not measured: any mesh of more than 207 processes. The ping and its answer have no field that grows with the mesh.
 
 ## Changing a role
 
@@ -77,3 +80,28 @@ At first an attached device answered no poll, and settled a day only by declarin
 | **The sum asks.** A round over the tree finds the members that have attached senders, the summing member calls those, and they call their devices. | Chosen. Each answer follows its query. Only senders are woken, and only by a sum. It costs every sum a second round beside the first, and 2 s while a sender has been off for under 45 s. |
 
 A device can still miss a sum without noticing, as when it sleeps. So it also reads whether it was accepted after each query, after each change of proxy, and every 5 minutes by the wall clock.
+
+## Not built: an invite with a guest's rights
+
+An attached device now needs a member's invite. The aim is an invite after which a lost phone can neither list other crews' jobs nor falsify them. The certificates are the easy half, and landing only those would promise a protection that does not hold.
+
+**The obstacle.** The API enforces a guest's rights above `Node`, and the proxy's seam is below that. A closure's reporter rewrites the whole index of closures, a publication replaces a name in the catalog, and a node stores summaries of days that others trust. At the seam these are opaque writes. A device that may make them can drop a closure, replace a program or forge a sum.
+
+**The design.**
+
+1. The administrator signs the second invite's key under another domain string, so a certificate keeps its size and verification tells the kind. The transport keeps kind and generation together, since a key may hold one certificate of each. It passes only the proxy and blob channels for the new kind, its rejections never count as a fork's, and no device takes it as a proxy.
+2. For such a device the proxy allows reads, descriptions, the catalog, queries, submissions under unreserved IDs, and listings of a day's sheets and their events. It fetches an output by the job's ID, and serves a blob only while a call of that device names it.
+3. Each write of the application becomes one operation that the proxy's own services carry out as a guest: `closure.SaveEvent`, a publication, and the append of a sheet's event, which must name the calling device. Summaries and conversions are refused. The outbox and the handlers already call these services, so each gains one forwarding line, and the device's own token ranks as a guest's.
+4. **Renewal.** The policy gets the generation from which that invite enrols, and the administrator signs a *renewal key* that members hold and that certifies only attached devices. A proxy gives each device that it serves a certificate under it, so the invite's generation matters only at the first contact. Replacing the invite then ends enrolment with no list of devices. A thief's earlier enrolments survive, with a guest's rights, until they are revoked. Replacing the renewal key as well, after a revoked member, needs a period in which both are valid.
+
+Renewal is wrong for a member's invite: replacing that must shut out a lost device whose ID nobody knows.
+
+## Not built: running jobs
+
+The proxy wins the lease and commits, so a stalled device is fenced by the ballot like any worker, and no rule of the protocol changes.
+
+- The device opens one long call for each free worker, and the response is a job. That needs no path from the proxy, and the polls of an open call are the liveness check. For an idle device they must slow to the keepalive's rate; the proxy can wake it by a call of its own, as a sum does.
+- The scheduler counts the open calls as further workers of the proxy, with their own speed and platform, and `Host.Execute` passes a job to one. After 2 s of silence it runs the job itself under the same lease, so P4's premise stays that some member has a worker.
+- `Outcome.Worker` names the device. Spot checks and the list of faulty workers work by ID, but verification looks a worker's platform up in the view, so it needs that in the outcome or must stay among members.
+- A device's own large input should run on it before any upload. The submission would then name the input without copying it, and the job is saved only with its outcome, as on a slow worker today.
+- A device with a guest's invite gets only its own jobs.

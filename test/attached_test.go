@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/verify/harness"
@@ -186,4 +188,28 @@ func TestDataDirectoryKeepsItsRole(t *testing.T) {
 	requireContains(t, member.runCeres(2, append([]string{"node", "--role", "attached"}, arguments...)...).stderr, "belongs to a member")
 	requireNoError(t, cluster.StartNode(t.Context(), members[1]))
 	requireEqual(t, member.getStatus().Role, client.RoleMember)
+}
+
+func TestWebPageOfAnAttachedDevice(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	cluster, _, attached := startAttachedMesh(t, harness.Config{NodeCount: 3, NodeArguments: []string{"--web", "127.0.0.1:0"}}, 1)
+	phone := makeUser(t, attached[0])
+	page.runActions(chromedp.Navigate(strings.TrimSpace(phone.runCeres(0, "web").stdout)))
+	page.waitForText("#health", "Healthy")
+	page.pressButton("Mesh")
+	page.waitForText("#member-count", "3 of 3")
+	page.waitForText("#mesh-sites", "127.")
+	page.pressButton("Send")
+	page.submitFile("stock.csv", "", formatSheet("Hilltop", 100))
+	page.waitForText(newestCard+" table", "Hilltop")
+
+	phone.runCeres(0, "sites", "register")
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(attached, harness.DropBothWays, 0)))
+	page.waitForText("#problems", "Keep sending: it queues your files")
+	page.submitFile("other.csv", "", formatSheet("Quarry", 900))
+	waitUntil(t, "the sheet is queued", func() bool { return phone.getStatus().QueuedJobs == 1 })
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	page.waitForText(newestCard+" table", "Quarry")
+	page.waitForText("#health", "Healthy")
 }

@@ -113,7 +113,9 @@ export async function refreshMonitor() {
   // A quorum without a field majority still installs views.
   const hasCurrentView = (status.member || status.role === "attached") && (status.has_majority || status.problems.some(({ code }) => code === "no_field_majority"));
   if (hasCurrentView) {
-    showProblems(status.problems, Math.max(await refreshOverview(status.epoch, signal), status.field_size - status.member_count));
+    // For an overview an attached device fetches all members, which is too much for each view change while nobody looks.
+    const lostCount = status.role === "attached" && getElement("mesh").hidden ? 0 : await refreshOverview(status.epoch, signal);
+    showProblems(status.problems, Math.max(lostCount, status.field_size - status.member_count));
     showText("member-count", `${status.member_count.toLocaleString()} of ${status.field_size.toLocaleString()}`);
     showText("mesh-outdated", "");
   } else {
