@@ -124,8 +124,18 @@ class Checker:
         if count_open_sheets(expected) or list_silent_sites(expected):
             self.check_equal(f"the completeness of {scope}", total["complete"], False)
 
+    def has_outside_replacement(self, prefix: str) -> bool:
+        """The release's sum of a prefix missed a replacement by a sheet outside it, which its sum of the day applied."""
+        return any(
+            sheet["id"].startswith(prefix) and sheet["state"] == "replaced" and not sheet["other_id"].startswith(prefix)
+            for total in self.record.sums.values()
+            for sheet in total["sheets"]
+        )
+
     def check_earlier_sums(self, devices: list[Device]) -> None:
         for scope, expected in self.record.sums.items():
+            if scope.startswith("--prefix=") and self.has_outside_replacement(scope.removeprefix("--prefix=")):
+                continue
             total = self.read_sum(random.choice(devices), scope)
             self.check_sum(scope, total)
             for sheet in [] if scope.startswith("--prefix") else expected["sheets"]:
