@@ -234,10 +234,11 @@ func (c *crews) answerQuestion(asked client.Sheet) {
 	v := c.versionsByID[asked.ID]
 	command := resolver.Command{Action: resolver.ActionConfirm, ID: asked.ID, Question: &asked.Question}
 	isLater := func(other *version) bool { return slices.Index(v.versions, other) > slices.Index(v.versions, v) }
+	isLateCopy := asked.Question == client.QuestionWithdrawnVersion && asked.ID != v.id && v != v.getLatest()
 	switch {
 	case asked.Question == client.QuestionUnassigned || asked.Day != v.day && asked.State != client.SheetRejected && !v.isWithdrawn:
 		command = resolver.Command{Action: resolver.ActionAssign, ID: asked.ID, Day: v.day}
-	case asked.State == client.SheetRejected || v.isWithdrawn:
+	case asked.State == client.SheetRejected || v.isWithdrawn || isLateCopy:
 		command = resolver.Command{Action: resolver.ActionWithdraw, ID: asked.ID}
 	case len(asked.Others) > 0:
 		other := pick(c, asked.Others).ID

@@ -283,7 +283,9 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 	if err == nil && (!sender.isChecked || !s.isRegistered() || today.Doubt == "" && !s.config.HasUnsentSheets()) {
 		err = s.register(ctx)
 	}
-	if err == nil && today.Doubt == "" && sender.get().FinishedDay < yesterday && s.isFirstMember() {
+	// A device that has joined under an earlier release may not know the missing ones, so each that does records them.
+	mustEnroll := s.isFirstMember() || len(s.device.GetView().Missing) > 0
+	if err == nil && today.Doubt == "" && sender.get().FinishedDay < yesterday && mustEnroll {
 		err = s.enrollMembers(ctx, s.device.GetView(), today.Day)
 	}
 	if err != nil || today.Doubt != "" || s.config.HasUnsentSheets() {

@@ -277,8 +277,10 @@ func (c *converter) alignState(v *version, resolution *resolver.Resolution) {
 		return
 	}
 	question, reason, others := c.findOpenQuestion(v)
+	// A stored question also holds in the sum of a prefix, which may lack the sheet that causes the day's question.
+	isStored := cmp.Or(v.question, c.findImportedQuestion(v)) != nil
 	switch {
-	case reason != "" && question != client.QuestionUnassigned && (state.State == client.SheetCounted || state.Question != question):
+	case reason != "" && question != client.QuestionUnassigned && (state.State == client.SheetCounted || state.Question != question || isStored):
 		c.addEvent(resolver.Event{Action: resolver.ActionAsk, Sheet: v.id, Others: listIDs(others), Question: string(question), Reason: reason}, v.id)
 	case reason != "" && state.State == client.SheetCounted:
 		c.addEvent(resolver.Event{Action: resolver.ActionAsk, Sheet: v.id, Reason: reason}, v.id)

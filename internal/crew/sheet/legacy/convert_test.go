@@ -103,3 +103,15 @@ func TestConversionIgnoresTheOrderOfJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestConversionKeepsTheQuestionOfARevisionBesideARival(t *testing.T) {
+	const revisionID = "tally/2027-01-08/b/revision-2"
+	var jobs []*Job
+	for id, row := range map[string]string{"tally/2027-01-08/a": "Hilltop,Rice,9", "tally/2027-01-08/b": "Quarry,Rice,7", revisionID: "Hilltop,Rice,1"} {
+		output := []byte("site,item,quantity,unit\n" + row + ",kg\n")
+		jobs = append(jobs, &Job{Program: tallyPrograms[0], Job: resolver.Job{ID: id, ContentKey: id, Output: output, OutputDigest: id}})
+	}
+	if state, _ := resolveJobs(jobs).GetSheet(revisionID); !strings.Contains(state.Reason, "covers other sites") {
+		t.Errorf("the revision has the state %+v; expected the question about its sites", state)
+	}
+}
