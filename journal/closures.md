@@ -28,3 +28,9 @@ At first two specs that differed only in the version were one job, so that a fix
 A late device's index is merged before its jobs, so for some seconds the index is named and unreadable. Rebuilding it from a listing automatically would drop exactly that device's reports. Routes fail instead, new reports are still saved beside the unreadable index, and only a person's `closures rebuild` gives one up.
 
 A report that is queued offline leaves the outbox only once the index has it, and a queued route waits for it. Otherwise a driver's own route could overtake the report of the flood that cut the camp off.
+
+## A queued route under a used ID
+
+Each attempt of a queued route gets the latest closures, so the outbox first ignored their version when it compared its entry with the saved job. A new entry under a used ID then left the outbox as saved, and `ceres get` had the earlier route, through the flood.
+
+The job's origin cannot decide whether an entry has saved it: only the answer for a committed job has one, and its time has a resolution of a second. Fixing the version at the first attempt would send a route with old closures after a long outage. So the entry's file records each version before an attempt uses it, and only those match. If another request has saved the job with one of them, the route is the one that this attempt would have got. The cost is one file write per route and version.

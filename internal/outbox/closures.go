@@ -4,11 +4,26 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/node"
 )
+
+// maxClosureVersionCount keeps a header below maxHeaderSize. A route that was saved with a dropped version is rejected.
+const maxClosureVersionCount = 100
+
+// appendClosureVersion returns versions with that of submission, if it is a route. It does not modify versions.
+func appendClosureVersion(versions []string, submission *node.Submission) []string {
+	version := submission.Parameters.Environment[client.ClosuresVariable]
+	if !closure.IsRoute(submission.Program) || slices.Contains(versions, version) {
+		return versions
+	}
+	return append(slices.Clip(versions[max(0, len(versions)+1-maxClosureVersionCount):]), version)
+}
 
 // isClosure reports whether the entry's input is a closure.Event.
 func (e *Entry) isClosure() bool {

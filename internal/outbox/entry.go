@@ -34,6 +34,8 @@ type Entry struct {
 type progress struct {
 	// SharedDigests replace Parameters.SharedInputs in every attempt, if those have a name.
 	SharedDigests []string `json:",omitempty"`
+	// ClosureVersions has the versions with which the attempts of a route may have saved it, the latest last.
+	ClosureVersions []string `json:",omitempty"`
 	// Rejection is the reason why the job is not submitted again. A rejected entry
 	// stays until it is removed, so that its owner learns of it.
 	Rejection string `json:",omitempty"`

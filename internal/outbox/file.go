@@ -73,7 +73,7 @@ func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 	if entry.Parameters.HasParameters() {
 		fields.Version = parametersFormatVersion
 	}
-	if entry.Rejection != "" || entry.SharedDigests != nil {
+	if entry.Rejection != "" || entry.SharedDigests != nil || entry.ClosureVersions != nil {
 		fields.Version, fields.Progress = progressFormatVersion, entry.progress
 		fields.Progress.Rejection = fmt.Sprintf("%.*s", maxStoredRejectionLength, entry.Rejection)
 	}

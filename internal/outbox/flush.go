@@ -140,6 +140,8 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 		reason = "the job ID is saved with another input"
 	case closure.RemoveClosures(answer.Spec).Parameters != closure.RemoveClosures(model.Spec{Program: entry.Spec.Program, Parameters: submission.Parameters.Encode()}).Parameters:
 		reason = "the job ID is saved with other arguments, environment variables or versions of its shared inputs"
+	case closure.IsRoute(submission.Program) && !slices.Contains(entry.ClosureVersions, closure.GetVersion(answer.Spec)):
+		reason = "the job ID is saved with other closures, so its route may use a closed road; send the route with a new ID"
 	case !isSameProgram(answer.Spec.Program, entry.Spec.Program):
 		reason = "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing"
 	default:
@@ -148,7 +150,8 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	return o.rejectEntry(entry, progress{Rejection: reason, IsCorrupt: errors.Is(err, errCorrupt)})
 }
 
-// makeSubmission returns the same spec for every attempt, also after a restart. Only the closures of a route are those of each attempt.
+// makeSubmission returns the same spec for every attempt, also after a restart. Only the closures of a route are those of each attempt,
+// and their version is durable before the attempt can save the job.
 func (o *Outbox) makeSubmission(ctx context.Context, entry *Entry) (node.Submission, error) {
 	submission := node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, FileName: entry.FileName, Time: entry.queueTime}
 	parameters := entry.Parameters
@@ -160,12 +163,13 @@ func (o *Outbox) makeSubmission(ctx context.Context, entry *Entry) (node.Submiss
 	for _, ref := range submission.Parameters.SharedInputs[:min(len(parameters.SharedInputs), len(submission.Parameters.SharedInputs))] {
 		digests = append(digests, ref.Digest.String())
 	}
-	if err != nil || slices.Equal(digests, parameters.SharedInputs) {
+	versions := appendClosureVersion(entry.ClosureVersions, &submission)
+	if err != nil || slices.Equal(digests, parameters.SharedInputs) && slices.Equal(versions, entry.ClosureVersions) {
 		return submission, err
 	}
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
-	return submission, o.saveProgress(entry, progress{SharedDigests: digests})
+	return submission, o.saveProgress(entry, progress{SharedDigests: digests, ClosureVersions: versions})
 }
 
 // recordAttempt returns err only if the other entries would fail too. Any other error becomes the entry's Failure.
@@ -240,7 +244,7 @@ func (o *Outbox) rejectEntry(entry *Entry, next progress) error {
 	if entry.Rejection == next.Rejection {
 		return nil
 	}
-	next.SharedDigests = entry.SharedDigests
+	next.SharedDigests, next.ClosureVersions = entry.SharedDigests, entry.ClosureVersions
 	err := o.saveProgress(entry, next)
 	if err == nil {
 		o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", next.Rejection)

@@ -213,7 +213,7 @@ func (o *Outbox) repairEntry(existing *Entry, module, input []byte) (Entry, erro
 	repaired := *existing
 	repaired.Failure = ""
 	if repaired.IsCorrupt {
-		repaired.progress = progress{SharedDigests: existing.SharedDigests}
+		repaired.progress = progress{SharedDigests: existing.SharedDigests, ClosureVersions: existing.ClosureVersions}
 	}
 	expected, encodeErr := encodeJobFile(&repaired, input)
 	actual, readErr := os.ReadFile(filepath.Join(o.directory, existing.fileName))
