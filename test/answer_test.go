@@ -15,6 +15,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // formatSwahiliSheet has goodQuantity kg of rice that is "good", and 900 kg that is "rotten".
@@ -158,6 +159,32 @@ func TestUndatedRunningLogIsAskedAbout(t *testing.T) {
 	stderr := u.runCeres(7, "sum").stderr
 	requireContains(t, stderr, "it repeats the deliveries of "+id)
 	requireContains(t, stderr, "it repeats the deliveries of "+reversedID)
+}
+
+func TestKnownBugChangedUndatedLogCountsItsEarlierRowsAgain(t *testing.T) {
+	t.Parallel()
+	const earlierRows = "site,item,quantity,unit\nHilltop,Water,300,l\nHilltop,Rice,70,kg\n"
+	longLog := earlierRows
+	for index := range 51 {
+		longLog += fmt.Sprintf("Hilltop,Kit %d,5,pcs\n", index)
+	}
+	for name, log := range map[string]string{
+		"a changed row": strings.Replace(earlierRows, "70", "75", 1) + "Hilltop,Oil,5,l\n",
+		"51 new rows":   longLog,
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := startSingleNode(t)
+			today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, u.runCeres(5, "sum", "--json").stdout).Day)
+			requireNoError(t, err)
+			u.sendFile(0, "log.csv", earlierRows, "submit", "tally", "--add", "--day", today.AddDate(0, 0, -1).Format(time.DateOnly))
+			u.sendFile(0, "log.csv", log, "submit", "tally", "--add")
+			var violation error
+			if result := u.runProgram(executable, "sum"); result.exitCode == 0 && strings.Contains(result.stdout, "Water") {
+				violation = fmt.Errorf("today's sum has yesterday's water: %.200q; expected a question", result.stdout)
+			}
+			knownbug.Expect(t, violation)
+		})
+	}
 }
 
 func TestWebPageAsksTheQuestionsOfTally(t *testing.T) {

@@ -169,6 +169,15 @@ func TestKnownBugMiscalculatedTotalUnderUnknownLabelCounts(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
+// "mbovu" is "rotten". Only a dictionary tells it from a variety, as in "Rice basmati".
+func TestKnownBugUnlistedWarningInAnItemNameCounts(t *testing.T) {
+	var violation error
+	if result := guesttest.RunJob(t, []byte(inputHeader+"A,Rice,130\nA,Rice mbovu,20\n")); result.ExitCode == 0 {
+		violation = fmt.Errorf("the output is %q; expected a question", result.Output)
+	}
+	knownbug.Expect(t, violation)
+}
+
 // "mbovu" is "rotten".
 func TestUnknownStatusInADescriptiveColumnIsAskedAbout(t *testing.T) {
 	expectQuestion(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n", "column:category")

@@ -56,6 +56,9 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 		{"a running log without years", logHeader + "31 Dec,A,x,300\n9 Jan,A,x,100\n", forDay, "year=nearest log=day", "A,x,100,\n"},
 		{"a running log of stock", strings.Replace(runningLog, "qty received", "stock", 1), forDay, "log=day", "A,water,100,\n"},
 		{"a ledger with two inflows", inputHeader + "A,x,100\nA,x,-5\nA,x,90\n", "", "ledger=add", "A,x,185,\n"},
+		{"a lone negative quantity", inputHeader + "A,x,-5\nA,y,7\n", "", "file:negative=count", "A,x,-5,\nA,y,7,\n"},
+		{"a lone negative delivery", deliveryHeader + "A,x,(5)\nB,x,7\n", "", "file:negative=count", "A,x,-5,\nB,x,7,\n"},
+		{"an overdrawn ledger", inputHeader + "A,x,3\nA,x,-5\n", "", "file:negative=count", "A,x,-2,\n"},
 		{"an old count", "date,site,item,stock\n2027-01-07,A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
 		{"a count with an old title", "Stock count 1 October 2026\n" + inputHeader + "A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
 		{"deliveries with yesterday's title", "Deliveries 2027-01-08\n" + deliveryHeader + "A,x,5\n", forDay, "file:date=count", "A,x,5,\n"},
@@ -78,6 +81,10 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 			expectOutput(t, test.input, test.expected, count.ReadSheet(strings.NewReader(test.input), options).UsedOptions.FormatArguments()...)
 		})
 	}
+}
+
+func TestLedgerWithoutANegativeTotalNeedsNoAnswer(t *testing.T) {
+	expectOutput(t, inputHeader+"A,x,100\nA,x,-5\nA,y,-7\nA,y,7\n", "A,x,95,\nA,y,0,\n")
 }
 
 func TestCleanSheetsNeedNoAnswer(t *testing.T) {

@@ -174,3 +174,19 @@ func (t *table) checkRepeats() error {
 		choices...)
 	return err
 }
+
+// checkNegativeTotals asks about the items whose negative rows exceed their other rows. Such a minus may be a dash, or
+// mark an issue, and the total would reduce the day's sum of the other sites.
+func (t *table) checkNegativeTotals() error {
+	for _, target := range t.sums.groups {
+		if target.totals[t.mark] < 0 {
+			_, err := t.askOrRefuse(
+				fmt.Sprintf("The total of %.40q at %.40q is negative, from row %d. Do this sheet's negative totals reduce the sum?",
+					target.item.spelling, target.site.spelling, target.history.firstRowNumber),
+				"No, a sign is wrong or a row is missing",
+				makeChoices(supply.FileKeyPrefix+"negative", countValue, "Yes, they are returns or adjustments")...)
+			return err
+		}
+	}
+	return nil
+}

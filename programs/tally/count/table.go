@@ -115,7 +115,7 @@ func (t *table) checkSheet() (err error) {
 		return nil
 	}
 	t.sums.sortGroups()
-	return t.checkRepeats()
+	return cmp.Or(t.checkRepeats(), t.checkNegativeTotals())
 }
 
 func (t *table) addRow(row *sheet.Row) error {
