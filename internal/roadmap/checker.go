@@ -248,7 +248,11 @@ func Load(input io.Reader, options Options) (*Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.finish()
+	m, err := c.finish()
+	if err == nil && m.Graph != nil {
+		m.addOffRoadDoubts(c.makeDoubtTags(geometryKey, "offroad", causeOffRoad))
+	}
+	return m, err
 }
 
 // GetClosures returns those of each layer.

@@ -46,6 +46,7 @@ const (
 	causeIncomplete
 	causeSize
 	causeCollection
+	causeOffRoad
 )
 
 // doubtTag is a property that the check does not understand.
@@ -254,6 +255,8 @@ func (t doubtTag) describeCause() string {
 		return property + ", and that key is unknown"
 	case causeUnknownFeature:
 		return "this " + t.value + " is neither part of a map nor marked, so it may be an obstacle"
+	case causeOffRoad:
+		return fmt.Sprintf("this Point has no radius and is more than %d m from every road, so it blocks none", graph.MaxPointOffset)
 	case causeHazard:
 		return property + ", and roads lead through this hazard"
 	case causeOverlap:
@@ -299,6 +302,8 @@ func (t doubtTag) describeAnswer() string {
 		return `move it onto the road, give it "blocked": true or false, or answer with --ignore ` + key
 	case causeNoGeometry:
 		return "draw it, or answer with --ignore " + pair
+	case causeOffRoad:
+		return `move it onto the road, give it "radius_m", or answer with --ignore ` + pair
 	case causeIncomplete:
 		return "export it whole, or answer with --ignore " + pair
 	case causeSize:

@@ -212,6 +212,8 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source
 		closes = !isOSM && describesDamage(value)
 		if !isOSM && isAlarming(value) && !containsAny(candidate.Key, []string{"flood", "histor"}) {
 			cause = causeText
+		} else if candidate.Key == "fclass" && !isCoveredByClass(value, tags.GetRoadClass()) {
+			cause = causeValue
 		}
 	case keyName:
 		if closes = describesDamage(value); !isOSM &&
@@ -265,6 +267,11 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source
 	if cause != causeNone && !isOSM {
 		a.doubts = append(a.doubts, doubtTag{candidate.Key, value, cause})
 	}
+}
+
+// isCoveredByClass reports whether a value of "fclass" restricts no profile more than the road's class does.
+func isCoveredByClass(value, class string) bool {
+	return value == class || vehicleClasses[value] && !strings.HasPrefix(value, "motorway")
 }
 
 // resemblesClosure is false if the value of a keySuspect denies what its key resembles.

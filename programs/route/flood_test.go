@@ -136,7 +136,6 @@ func TestClosureThatMissesItsRoadBlocksIt(t *testing.T) {
 	} {
 		expectSteps(t, name, encodeRequest(west, east, directRoad, detourRoad, flood), detourSteps)
 	}
-	expectSteps(t, "point 330 m aside", encodeRequest(west, east, directRoad, detourRoad, encodeFlood("Point", "[0.001,-0.003]")), directSteps)
 	road, swapped := encodeFeature("LineString", "[[34,-19],[34.1,-19]]", ""), encodeFlood("Polygon", "["+encodeBox(-19.1, 34.04, -18.9, 34.06)+"]")
 	expectSteps(t, "swapped axes", encodeRequest(point{34, -19}, point{34.1, -19}, road, swapped), noRoute)
 }
@@ -180,4 +179,16 @@ func TestManyFloodsOnManyRoads(t *testing.T) {
 	for _, kind := range []string{"points", "lines", "polygons", "comb"} {
 		expectSteps(t, kind, makeFloodedRows(kind), 502)
 	}
+}
+
+func TestPointThatIsFarFromEveryRoadIsAskedAbout(t *testing.T) {
+	encodeWithPoint := func(position string) []byte {
+		return encodeRequest(west, east, directRoad, detourRoad, encodeFlood("Point", position))
+	}
+	input := encodeWithPoint("[0.001,-0.003]")
+	guesttest.ExpectFailure(t, input, 1, "more than 250 m from every road")
+	if result := guesttest.RunJob(t, input, "--ignore=geometry=offroad"); result.ExitCode != 0 {
+		t.Errorf("with the answer, the exit code is %d: %s", result.ExitCode, result.Stderr)
+	}
+	expectSteps(t, "point 11 km aside", encodeWithPoint("[0.001,-0.1]"), directSteps)
 }

@@ -175,3 +175,16 @@ func TestProfileOnEndpoint(t *testing.T) {
 	}
 	guesttest.ExpectFailure(t, []byte(strings.Replace(input, "Walking", "car", 1)), 3, `no road is open to the profile "car"`)
 }
+
+func TestClassThatContradictsHighwayIsAskedAbout(t *testing.T) {
+	encodeRoad := func(tags string) string {
+		return encodeFeature("LineString", encodePoints(west, east), encodeTags(tags))
+	}
+	for _, tags := range []string{"highway=primary,fclass=footway", "highway=track,fclass=track_grade5", "highway=primary,fclass=motorway"} {
+		guesttest.ExpectFailure(t, encodeRequest(west, east, encodeRoad(tags), detourRoad), 1, `the property "fclass"`)
+	}
+	for _, tags := range []string{"highway=primary,fclass=primary", "highway=track,fclass=track_grade1", "highway=primary,fclass=secondary"} {
+		expectProfiles(t, tags, "truck car foot", encodeRoad(tags))
+	}
+	expectProfiles(t, "a path by highway", "foot", encodeRoad("highway=footway,fclass=primary"))
+}

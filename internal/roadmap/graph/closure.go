@@ -19,8 +19,8 @@ const (
 	RoadHalfWidth = 5
 	// BarrierTolerance is how far from a segment a barrier that is on no vertex blocks it.
 	BarrierTolerance = 1
-	// maxPointOffset is how far from a point without a radius the nearest road is blocked.
-	maxPointOffset = 250
+	// MaxPointOffset is how far from a point without a radius the nearest road is blocked.
+	MaxPointOffset = 250
 )
 
 const circleEdgeCount = 16
@@ -213,9 +213,9 @@ func (m *Matcher) matchPoint(centre geo.Position, radius float64) {
 		reach = nearest
 	}
 	if reach > AmbiguousDistance && radius == 0 {
-		reach = m.MeasureRoadDistance(centre, maxPointOffset)
+		reach = m.MeasureRoadDistance(centre, MaxPointOffset)
 	}
-	if reach <= PositionTolerance || reach > maxPointOffset {
+	if reach <= PositionTolerance || reach > MaxPointOffset {
 		return
 	}
 	m.VisitWithin(centre, reach+RoadHalfWidth, func(segment Segment, _, _ float64) {
