@@ -171,3 +171,15 @@ func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T
 		knownbug.Expect(t, violation)
 	}
 }
+
+// The latitude has lost its sign. The same bytes are a correct layer of a larger area than the map.
+func TestKnownBugClosureOutsideTheMapOfAJobBlocksNothing(t *testing.T) {
+	start, end := west, east
+	start[1], end[1] = -19.6, -19.6
+	road := encodeFeature("LineString", encodePoints(start, end), `"highway":"primary"`)
+	var violation error
+	if result := guesttest.RunJob(t, encodeRequest(start, end, road, encodeFlood("Point", "[0.002,19.6]"))); result.ExitCode == 0 {
+		violation = fmt.Errorf("the route is %s; expected a question", result.Output)
+	}
+	knownbug.Expect(t, violation)
+}
