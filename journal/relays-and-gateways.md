@@ -40,6 +40,8 @@ One of those sites has random ports, and its relayed traffic sets the p99. With 
 
 With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 905 mappings. With 300 devices behind one NAT, it peaks at 3,357 while all of them start at once, because a joiner polls members directly until its site has gateways. Once those expire, 40 devices need fewer than 30.
 
+45 real processes in six camps of mixed kinds, five of them on one subnet and one without UDP, ran about 45 jobs/s while the busiest relay was killed every 10 s. All 4,724 jobs committed, and no other device was evicted. The slowest job in the 2 s after a kill took at most 0.9 s in eight cases, and 1.2 and 1.3 s in two. The machine was shared, and the links had no delay.
+
 ## Decisions
 
 - **Dormant until proven necessary.** A timeout is no evidence, since members die all the time. Only a differing observed address, or notices that arrive while the probes beside them do not, activate the overlay. A dormant router costs 24 ns for a send and a receipt together.
@@ -57,6 +59,7 @@ With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 90
 - **Isolated phones as gateways** made the second wired laptop a leaf, to which nobody linked, so a failover took 2 s. Isolated devices now yield the role.
 - **A spare laptop between two subnets** dropped its links as redundant, and a failover took 1.4 s. A device now keeps uplinks on each of its subnets.
 - **A clone behind another NAT** was never resolved (seed 123), because the protocol reaches the other process by its address alone. The router now reports a listed process that keeps overtaking its advertisement.
+- **One helper for a notice** rarely was the only device that joins two halves, so on 2 of 6 seeds the first job after such a cut timed out. A dormant router now uses four, in turn, and checks a failed path again at its next datagram. Four random ones still failed on 2 of 100 seeds, and three times as many checks made routing 2% of the messages of a routed mesh under churn.
 - **Leaves kept the direct path to their contact** for ever, because its traffic kept proving it: 142 mappings for 40 devices.
 
 ## Open

@@ -18,6 +18,7 @@ const (
 	minCheckInterval = 50 * time.Millisecond
 	// closingNoticeCount notices without a direct probe beside them show that their sender cannot reach this device.
 	closingNoticeCount = probeCount - 1
+	helperCount        = 4
 	// A failed link is checked every retryInterval. For other paths that doubles, up to maxRetryDoublings times.
 	retryInterval     = time.Second
 	maxRetryDoublings = 8
@@ -47,16 +48,16 @@ type check struct {
 	mode        checkMode
 	startedAt   time.Duration // of the first probe
 	sentCount   int
-	helper      *path // relays the notices of a dormant router
+	helpers     []*path // relay the notices while no route is known
 
 	nextCheckAt  time.Duration
 	heldUntil    time.Duration // see dormantHoldTime
 	failureCount int
 
 	// noticeCount notices have arrived since noticesSince, with no probe.
-	noticeCount  int
-	noticesSince time.Duration
-	probedAt     time.Duration // when the peer's latest probe arrived
+	noticeCount             int
+	noticesSince, noticedAt time.Duration
+	probedAt                time.Duration // when the peer's latest probe arrived
 }
 
 func (c *check) cancelWatch() {
@@ -92,7 +93,7 @@ func (r *Router) startCheck(p *path, mode checkMode, now time.Duration) {
 	if p.nextProbeAt != 0 {
 		return
 	}
-	p.nextProbeAt, p.mode, p.sentCount, p.helper = max(now, p.startedAt+minCheckInterval), mode, 0, nil
+	p.nextProbeAt, p.mode, p.sentCount, p.helpers = max(now, p.startedAt+minCheckInterval), mode, 0, nil
 	if mode == checkIfSilent {
 		p.nextProbeAt += watchDelay
 	}
@@ -313,29 +314,24 @@ func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.D
 }
 
 // sendNotice tells the peer, through a relay, that this device is probing it without an answer.
+// Without a route, it tries a few of the devices that it hears.
 func (r *Router) sendNotice(p *path, now time.Duration) {
-	hop, _ := r.findRelay(p.id, r.id, now)
-	if hop == nil || hop == p {
-		if p.helper == nil {
-			p.helper = r.chooseHelper(p, now)
-		}
-		hop = p.helper
-	}
-	if hop != nil {
+	if hop, _ := r.findRelay(p.id, r.id, now); hop != nil && hop != p {
 		r.forwardNotice(r.findPeer(hop, now), r.MakeHeader(p.id))
+		return
 	}
-}
-
-// chooseHelper returns a random path, other than p, that was heard while p was not, or nil.
-func (r *Router) chooseHelper(p *path, now time.Duration) *path {
-	first := r.random.IntN(recentPathCount)
-	for offset := range recentPathCount {
-		// An odd stride visits each entry, and does not favour the one after an empty run.
-		if helper := r.recent[(first+7*offset)%recentPathCount]; helper != nil && helper != p && now-helper.heardAt < maxSendGap {
-			return helper
+	if p.helpers == nil {
+		// Checks take their helpers in turn, so that one burst tries them all.
+		for step := 0; step < recentPathCount && len(p.helpers) < helperCount; step++ {
+			r.helperIndex = (r.helperIndex + 1) % recentPathCount
+			if helper := r.recent[r.helperIndex]; helper != nil && helper != p && now-helper.heardAt < maxSendGap {
+				p.helpers = append(p.helpers, helper)
+			}
 		}
 	}
-	return nil
+	for _, helper := range p.helpers {
+		r.forwardNotice(r.findPeer(helper, now), r.MakeHeader(p.id))
+	}
 }
 
 func (r *Router) forwardNotice(to *model.Peer, header Header) {
@@ -360,7 +356,10 @@ func (r *Router) handleNotice(from *model.Peer, header Header, now time.Duration
 	if now-p.noticesSince > maxSendGap {
 		p.noticeCount, p.noticesSince = 0, now
 	}
-	p.noticeCount++
+	// Several helpers may deliver the notice of one probe.
+	if now-p.noticedAt >= minProbeInterval/2 {
+		p.noticeCount, p.noticedAt = p.noticeCount+1, now
+	}
 	switch {
 	case now-p.probedAt < maxSendGap:
 		// The probes arrive, so the replies may not.

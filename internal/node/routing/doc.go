@@ -12,7 +12,7 @@
 //   - a probe that names another address than its own, which shows a NAT. A starting device asks two peers, and
 //     a member tells a peer whose source address is not the listed one.
 //   - three notices without a probe beside them. A sender whose datagrams go unanswered probes the path, and
-//     sends each probe's notice through a device that it does hear.
+//     sends each probe's notice through up to four devices that it does hear.
 //
 // It then becomes active, and so does every device that it, or an active device, probes. Routers become dormant
 // again once no advertisement says closed.

@@ -65,9 +65,9 @@ func (p *path) isProven(now time.Duration) bool { return !p.isFailed && now-p.pr
 type pathTable struct {
 	paths map[NodeID]*path
 	// recent is a ring of paths that were heard.
-	recent      [recentPathCount]*path
-	recentIndex int
-	sweptAt     time.Duration
+	recent                   [recentPathCount]*path
+	recentIndex, helperIndex int
+	sweptAt                  time.Duration
 }
 
 // getPath returns the path to id. If the table is full, a new one is not kept.
@@ -170,9 +170,9 @@ func (r *Router) countUnanswered(p *path, now time.Duration) time.Duration {
 	return now - p.unansweredSince
 }
 
-// recordDirectSend starts a check if the peer's answers have stopped.
+// recordDirectSend starts a check if the peer's answers have stopped, or have not resumed.
 func (r *Router) recordDirectSend(p *path, now time.Duration) {
-	if r.countUnanswered(p, now) > unansweredTimeout+2*p.roundTrip && p.unansweredCount >= maxUnansweredCount {
+	if r.countUnanswered(p, now) > unansweredTimeout+2*p.roundTrip && p.unansweredCount >= maxUnansweredCount || p.isFailed {
 		r.startOptionalCheck(p, now)
 	}
 }
