@@ -23,10 +23,11 @@ func (c *checker) NeedsRelation(tags source.Tags) bool {
 	if c.role == RoleClosures || isRestriction {
 		return isRestriction != (c.role == RoleClosures)
 	}
-	a := c.assessTags(&source.Feature{Tags: tags}, classifySubject(tags))
+	relation := &source.Feature{Tags: tags}
+	a := c.assessTags(relation, classifySubject(tags))
 	isArea := tags.GetValue("type") == "multipolygon" || tags.GetValue("type") == "boundary"
 	return a.marking == markingClosed || len(a.doubts) > 0 ||
-		isArea && (classifyDivider(tags, true) != dividerNone || findHazard(a.tags).Key != "" || !isMapFeature(tags))
+		isArea && (classifyDivider(tags, true) != dividerNone || findHazard(a.tags).Key != "" || !isMapFeature(relation))
 }
 
 // AddFeature implements source.Sink.
@@ -130,7 +131,7 @@ func (c *checker) addPoint(f *source.Feature) error {
 		return fmt.Errorf("the input has more than %d barriers; import a smaller area with `ceres map import --bbox`",
 			c.limits.maxPositionCount/5)
 	}
-	if isMapFeature(f.Tags) || isMapDetail(f.Tags) {
+	if isMapFeature(f) || isMapDetail(f.Tags) {
 		// A map has remarks and odd keys on many of its points. They matter only on one that a crew may have drawn.
 		var minorDoubts []doubtTag
 		a.doubts = slices.DeleteFunc(a.doubts, func(tag doubtTag) bool {
@@ -233,11 +234,11 @@ func (c *checker) addAssessedFeature(f *source.Feature, a *assessment) error {
 		return c.addClosure(f, a.tags)
 	case hazard.Key != "" && (isArea || !hazard.IsOSM):
 		d.tags = []doubtTag{{hazard.Key, hazard.Value, causeHazard}}
-	case a.marking == markingDry && !isMapFeature(f.Tags):
+	case a.marking == markingDry && !isMapFeature(f):
 		if index := slices.IndexFunc(a.tags, isAccessOrLimit); index >= 0 && getBlockedProfiles(a.tags) != 0 {
 			d.tags = append(d.tags, doubtTag{a.tags[index].Key, a.tags[index].Value, causeValue})
 		}
-	case a.marking == markingAbsent && !isMapFeature(f.Tags) && findHazard(f.Tags).Key == "":
+	case a.marking == markingAbsent && !isMapFeature(f) && findHazard(f.Tags).Key == "":
 		return c.addUnknownFeature(f, a, conditionNone)
 	}
 	if a.marking == markingAbsent && len(c.builder.Ways) == 0 && !a.isDismissed &&
@@ -272,7 +273,7 @@ func (c *checker) addUnknownFeature(f *source.Feature, a *assessment, when condi
 		return c.addClosure(f, a.tags)
 	}
 	d := doubt{reach: reachVicinity, condition: when, tags: c.makeDoubtTags(geometryKey, name, causeUnknownFeature)}
-	if when == conditionNone && isMapDetail(f.Tags) {
+	if when == conditionNone && isMapDetail(f.Tags) && (f.IsPoint() || f.Tags.GetValue("created_by") == "") {
 		d.condition, d.index = conditionSmallCollection, c.getCollection(f.Location)
 		c.addDoubt(f, doubt{reach: reachVicinity, tags: a.doubts}, graph.PositionTolerance)
 	}

@@ -170,6 +170,9 @@ func (a *assessment) readMarking(candidate source.Tag, kind keyKind, about subje
 		}
 	}
 	switch {
+	case about != subjectRoad && !candidate.IsOSM && (candidate.Key == "water" || featureKeys[candidate.Key]) &&
+		floodWords[normalizeWord(value)]:
+		next = markingClosed // the key of a map's feature, with a value that makes it a flood
 	case kind == keyFlooded, kind == keyClosed && canBlockRoad, candidate.Key == "water" && canBlockRoad:
 		choose(trueValues[value] || floodWords[normalizeWord(value)], falseValues[value] ||
 			dryWords[normalizeWord(value)], markingDry)

@@ -132,7 +132,7 @@ func (c *checker) addTentativeRoad(f *source.Feature, a *assessment, way graph.W
 		return true, nil
 	case way.ID != 0:
 		c.addRecord(f, a, way)
-	case a.marking == markingAbsent && !isMapFeature(f.Tags) && !isMapDetail(f.Tags):
+	case a.marking == markingAbsent && !isMapFeature(f) && !isMapDetail(f.Tags):
 		closureCount := c.closureCount
 		err = c.addUnknownFeature(f, a, conditionHasClasses)
 		isFinal = isFinal || c.closureCount > closureCount
@@ -198,7 +198,7 @@ func (c *checker) keepsSegment(from, to geo.Position) bool {
 func (c *checker) addRecord(f *source.Feature, a *assessment, way graph.Way) {
 	isRestricted := isClosedByTags(way.Style) || way.Flags&graph.HasClass == 0 && way.Access != graph.FullAccess
 	if !isRestricted && (way.ID == 0 || way.Access == graph.FullAccess && len(a.doubts) == 0) ||
-		isMapFeature(f.Tags) && way.ID == 0 {
+		isMapFeature(f) && way.ID == 0 {
 		return
 	}
 	added, doubts := record{id: way.ID, access: way.Access, collection: -1, hasGeometry: len(f.Parts) > 0}, c.doubts

@@ -261,11 +261,13 @@ func isFormerRoad(tags source.Tags) bool {
 	return slices.ContainsFunc(tags, func(candidate source.Tag) bool { return strings.HasSuffix(candidate.Key, ":highway") })
 }
 
-// isMapFeature reports whether tags are those of something that a map shows, and not of a mark that a crew has added.
-func isMapFeature(tags source.Tags) bool {
+// isMapFeature reports whether f is something that a map shows, and not a mark that a crew has added.
+// Old editors put "created_by" on bare nodes. On a line or an area, it may name whoever has drawn a flood.
+func isMapFeature(f *source.Feature) bool {
+	tags := f.Tags
 	return tags.GetOSMID() > 0 || hasKeyIn(tags, featureKeys) || hasKeyIn(tags, siteKeys) || isFormerRoad(tags) ||
 		placeKinds[tags.GetValue("place")] || roadNodeKinds[tags.GetRoadClass()] || tags.GetValue("type") == "route" ||
-		tags.GetValue("created_by") != ""
+		f.IsPoint() && tags.GetValue("created_by") != ""
 }
 
 // isMapDetail reports whether tags may be those of a minor feature of a map that was exported without IDs.

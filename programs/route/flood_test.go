@@ -192,3 +192,26 @@ func TestPointThatIsFarFromEveryRoadIsAskedAbout(t *testing.T) {
 	}
 	expectSteps(t, "point 11 km aside", encodeWithPoint("[0.001,-0.1]"), directSteps)
 }
+
+func TestFloodWithTheKeysOfAMapIsNotCrossed(t *testing.T) {
+	encodeInputs := func(tags string) [][]byte {
+		area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", encodeTags(tags))
+		return [][]byte{
+			encodeRequest(west, east, directRoad, detourRoad, area),
+			append(encodeRequest(west, east, directRoad, detourRoad), encodeCollection(area)...),
+		}
+	}
+	for _, tags := range []string{"natural=water,water=flood", "emergency=flood", "boundary=flood", "landuse=Flooded area"} {
+		for _, input := range encodeInputs(tags) {
+			expectSteps(t, tags, input, detourSteps)
+		}
+	}
+	for _, input := range encodeInputs("created_by=Ana") {
+		guesttest.ExpectFailure(t, input, 1, "neither part of a map nor marked")
+	}
+	for _, tags := range []string{"natural=water,water=river", "boundary=administrative,created_by=JOSM"} {
+		for _, input := range encodeInputs(tags) {
+			expectSteps(t, tags, input, directSteps)
+		}
+	}
+}

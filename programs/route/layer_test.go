@@ -48,13 +48,20 @@ func TestEveryGeometryOfAClosureLayerBlocks(t *testing.T) {
 }
 
 func TestUnmarkedMapFeatureInALayerWithoutRoadsIsAskedAbout(t *testing.T) {
-	for _, properties := range []string{`"natural":"water"`, `"emergency":"flood"`, `"created_by":"Ana"`, `"osm_id":7`} {
+	for _, properties := range []string{`"natural":"water"`, `"emergency":"assembly_point"`, `"osm_id":7`} {
 		area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", properties)
 		for _, layer := range []string{area, area + encodeFlood("Point", "[1,1]")} {
 			expectQuestionAtPublication(t, []byte(layer), "geometry=unmarked")
 			compileLayer(t, layer, roadmap.Options{Ignore: []string{"geometry=unmarked"}})
 		}
 	}
+}
+
+func TestPublishedFloodWithTheKeysOfAMapIsNotCrossed(t *testing.T) {
+	box := "[" + encodeBox(0.001, -0.001, 0.003, 0.001) + "]"
+	layer := compileLayer(t, encodeFeature("Polygon", box, `"emergency":"flood"`), roadmap.Options{})
+	expectSteps(t, "emergency=flood", append(encodeRequest(west, east, directRoad, detourRoad), layer...), detourSteps)
+	expectQuestionAtPublication(t, []byte(encodeFeature("Polygon", box, `"created_by":"Ana"`)), "geometry=polygon")
 }
 
 func TestBareGeometryIsAClosure(t *testing.T) {
