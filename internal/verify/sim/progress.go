@@ -71,6 +71,8 @@ func (s *simulation) verifyProgress() {
 	}
 	if stall == "" {
 		stall = s.verifyService()
+	} else {
+		s.checkUnverifiedJobs(pending, isExempt)
 	}
 	exemption := s.getReachableRegion().findMeshExemption()
 	s.statistics.IsMajorityLost = stall != "" && s.applyExemption(exemption, exemption == exemptionNoWorker || exemption != "" && !s.hasRecovered)
@@ -78,6 +80,24 @@ func (s *simulation) verifyProgress() {
 		s.fail("no-progress", "%s after %v without faults; the latest view is %d", stall, history.CommitTimeout, s.latestView.Epoch)
 	}
 	s.runFor(0)
+}
+
+// checkUnverifiedJobs limits exemptionNoWorker: a mesh that lacks only a verifier must have committed
+// each saved job that asks for no verification. pending holds the saved jobs that have not committed.
+func (s *simulation) checkUnverifiedJobs(pending []*trackedJob, isExempt func(model.Shard) bool) {
+	reachable := s.getReachableRegion()
+	if reachable.findMeshExemption() != exemptionNoWorker || !s.hasCapableWorkers(reachable.listUnpausedWorkers(), false) {
+		return
+	}
+	unverified := slices.DeleteFunc(slices.Clone(pending), func(job *trackedJob) bool {
+		return slices.ContainsFunc(s.listReachableMembers(job), func(d *device) bool {
+			record := d.readRecord(job.key)
+			return record != nil && record.Spec.Parameters.NeedsVerification()
+		})
+	})
+	if stall := s.findStalledJob(unverified, isExempt, "saved job %s of shard %d has not committed"); stall != "" {
+		s.fail("no-progress", "%s after %v without faults, although it needs no verifier", stall, history.CommitTimeout)
+	}
 }
 
 // isShardExempt reports whether unreachable devices exempt shard from progress. After a recovery they do not.

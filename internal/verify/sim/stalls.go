@@ -87,12 +87,7 @@ func (r region) findQuorumExemption(view *placement.View) Exemption {
 // A clear majority of the field is never without a majority, whatever the views list.
 func (r region) findMeshExemption() Exemption {
 	installedEpoch := model.Epoch(0)
-	var workers []*process
 	for _, p := range r.listProcesses() {
-		workerCount, _ := r.executor.getCapacity(p.device.slot)
-		if workerCount > 0 && p.workersPausedUntil <= min(r.now, r.stableSince) {
-			workers = append(workers, p)
-		}
 		if isJoined(p) {
 			installedEpoch = max(installedEpoch, p.core.GetView().Epoch)
 		}
@@ -112,10 +107,18 @@ func (r region) findMeshExemption() Exemption {
 	if exemption == "" && r.lacksFieldMajority() && !r.hasClearFieldMajority(r.latestView.Epoch) {
 		return exemptionNoFieldMajority
 	}
-	if exemption == "" && !r.hasCapableWorkers(workers) {
+	if exemption == "" && !r.hasCapableWorkers(r.listUnpausedWorkers(), r.executor.verificationProbability > 0) {
 		return exemptionNoWorker
 	}
 	return exemption
+}
+
+// listUnpausedWorkers returns the processes of r that have workers, and have not been paused since r.stableSince.
+func (r region) listUnpausedWorkers() []*process {
+	return slices.DeleteFunc(slices.Clone(r.listProcesses()), func(p *process) bool {
+		workerCount, _ := r.executor.getCapacity(p.device.slot)
+		return workerCount == 0 || p.workersPausedUntil > min(r.now, r.stableSince)
+	})
 }
 
 // isCopyIsolated reports whether a partition leaves repair no address by which to reach the copies on p.
