@@ -53,7 +53,7 @@ The same scenario, with a rewritten benchmark, so only these rows compare with e
 | Only its larger initial window | 12.6 | 11.6 | 5.5 | 6.2 | 11.5 | 10.3 |
 | Weighted shares of the queue, with an inherited window (committed and reverted) | 12.7 | 11.2 | 5.0 | 5.9 | 11.9 | 8.3 |
 
-The peak of unfinished data fell from 2.5 to 4.0 MiB to 1.4 to 2.4 MiB, over 40 seeds. Two of them exceed 2 MiB, so `TestParallelCopiesLeaveUnderTwoOutputsUnfinished` allows that in two of its ten. The table of real nodes above was not measured again.
+The peak of unfinished data fell from 2.5 to 4.0 MiB to 1.4 to 2.4 MiB, over 40 seeds. Two of them exceed 2 MiB, so `TestParallelCopiesLeaveUnderTwoOutputsUnfinished` allows that in two of its ten. `TestKnownBugLostChunkLeavesOverTwoOutputsUnfinished` keeps the limit for every seed. The table of real nodes above was not measured again.
 
 A foreground upload beside the whole shared window took up to 2.2 s instead of 1.5, so background uploads then get half of it.
 

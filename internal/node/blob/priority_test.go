@@ -1,11 +1,13 @@
 package blob
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // startBackgroundFetches makes receiver fetch count new blobs of 1 MiB from origin.
@@ -93,10 +95,13 @@ func TestOriginSendsTheRarestBlobsFirst(t *testing.T) {
 	})
 }
 
+// maxUnfinishedSize is two blobs of startBackgroundFetches.
+const maxUnfinishedSize = 2 << 20
+
 // An origin that is destroyed loses its unfinished uploads. With one at a time, that is under two blobs, retransmissions included.
 // A lost last chunk lets the next upload catch up in about one run of 20. With equal shares, every run exceeds the limit.
 func TestParallelCopiesLeaveUnderTwoOutputsUnfinished(t *testing.T) {
-	const maxUnfinishedSize, seedCount, maxExcessCount = 2 << 20, 10, 2
+	const seedCount, maxExcessCount = 10, 2
 	var excessSizes []uint64
 	for seed := range uint64(seedCount) {
 		synctest.Test(t, func(t *testing.T) {
@@ -108,6 +113,20 @@ func TestParallelCopiesLeaveUnderTwoOutputsUnfinished(t *testing.T) {
 	if len(excessSizes) > maxExcessCount {
 		t.Errorf("in %d of %d runs, over %d sent bytes belonged to no stored blob: %v", len(excessSizes), seedCount, maxUnfinishedSize, excessSizes)
 	}
+}
+
+// The limit should hold on every seed. The search ends at the first that exceeds it.
+func TestKnownBugLostChunkLeavesOverTwoOutputsUnfinished(t *testing.T) {
+	const seedCount = 200
+	var violation error
+	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			if size := measurePeakUnfinishedSize(newTestNetwork(t, 9, fieldLink, seed)); size > maxUnfinishedSize {
+				violation = fmt.Errorf("seed %d: %d sent bytes belong to no stored blob; expected at most %d", seed, size, maxUnfinishedSize)
+			}
+		})
+	}
+	knownbug.Expect(t, violation)
 }
 
 // measurePeakUnfinishedSize has each other device fetch one blob from devices[0].
