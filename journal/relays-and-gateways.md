@@ -60,6 +60,7 @@ With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 90
 - **A spare laptop between two subnets** dropped its links as redundant, and a failover took 1.4 s. A device now keeps uplinks on each of its subnets.
 - **A clone behind another NAT** was never resolved (seed 123), because the protocol reaches the other process by its address alone. The router now reports a listed process that keeps overtaking its advertisement.
 - **One helper for a notice** rarely was the only device that joins two halves, so on 2 of 6 seeds the first job after such a cut timed out. A dormant router now uses four, in turn, and checks a failed path again at its next datagram. Four random ones still failed on 2 of 100 seeds, and three times as many checks made routing 2% of the messages of a routed mesh under churn.
+- **A lasting loop** (seed 20347). A device used its own measurement for a first hop, and its neighbors the advertised cost, so two of them routed through each other. All now use the advertised one.
 - **Leaves kept the direct path to their contact** for ever, because its traffic kept proving it: 142 mappings for 40 devices.
 
 ## Open

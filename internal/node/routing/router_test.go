@@ -107,6 +107,27 @@ func TestRelayKeepsBoundedStateForUnknownDevices(t *testing.T) {
 	}
 }
 
+// Member 3 reaches member 4 through this device, since member 4 has advertised a low cost for their link.
+func TestFirstHopHasItsAdvertisedCost(t *testing.T) {
+	router, _, members := startRouter()
+	router.activate(startTime)
+	relay, destination := GetNodeID(members[2].Device), GetNodeID(makeMember(4).Device)
+	for id, measuredCost := range map[NodeID]uint8{relay: 1, destination: 60} {
+		p := router.getPath(id, startTime)
+		router.addLink(p, false, startTime)
+		p.link.cost = measuredCost
+	}
+	for _, subject := range []*advertisement{
+		{origin: relay, uplinks: []edge{{router.id, 1}, {destination, 50}}},
+		{origin: destination, uplinks: []edge{{router.id, 2}}},
+	} {
+		router.storeAdvertisement(update{subject, startTime + time.Minute}, 1, startTime)
+	}
+	if hop := router.findRouteOrGateway(destination).firstHop.id; hop != destination {
+		t.Errorf("the first hop is %v; expected %v, because %v routes through this device", hop, destination, relay)
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	request := makeLargestProbe()
 	f.Add(request.append(nil))

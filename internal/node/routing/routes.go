@@ -95,12 +95,17 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 	for _, siblings := range gateways {
 		slices.SortFunc(siblings, func(left, right *advertisement) int { return cmp.Compare(left.origin, right.origin) })
 	}
+	// A first hop must cost what it costs in the others' routes, or two neighbors may each route through the other.
+	advertisedCosts := make(map[NodeID]uint8, len(edges[r.id]))
+	for _, own := range edges[r.id] {
+		advertisedCosts[own.neighbor] = min(cmp.Or(advertisedCosts[own.neighbor], own.cost), own.cost)
+	}
 	var queue candidateHeap
 	for _, p := range r.links {
 		if p.link.isToLeaf {
 			continue
 		}
-		cost := int32(p.link.cost)
+		cost := int32(cmp.Or(advertisedCosts[p.id], p.link.cost))
 		if subject := r.table.find(p.id); p.isFailed || subject != nil && slices.Contains(subject.suspects, r.id) {
 			cost += failureCost
 			isSuspected[p.id] = true
