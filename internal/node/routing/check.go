@@ -16,9 +16,6 @@ const (
 	minProbeInterval = 75 * time.Millisecond
 	// minCheckInterval bounds the share of a link that advertisements take.
 	minCheckInterval = 50 * time.Millisecond
-	// closingNoticeCount notices without a direct probe beside them show that their sender cannot reach this device.
-	closingNoticeCount = probeCount - 1
-	helperCount        = 4
 	// A failed link is checked every retryInterval. For other paths that doubles, up to maxRetryDoublings times.
 	retryInterval     = time.Second
 	maxRetryDoublings = 8
@@ -54,10 +51,10 @@ type check struct {
 	heldUntil    time.Duration // see dormantHoldTime
 	failureCount int
 
-	// noticeCount notices have arrived since noticesSince, with no probe.
-	noticeCount             int
-	noticesSince, noticedAt time.Duration
-	probedAt                time.Duration // when the peer's latest probe arrived
+	// challengeCount challenges have been sent in a row, the last at challengedAt.
+	challengeCount int
+	challengedAt   time.Duration
+	probedAt       time.Duration // when the peer's latest probe arrived
 }
 
 func (c *check) cancelWatch() {
@@ -251,10 +248,10 @@ func (r *Router) HandleMessage(from *model.Peer, local netip.Addr, data []byte, 
 		}
 		return isValid
 	case kindNotice:
-		header, _, isValid := DecodeHeader(data[1:])
+		message, isValid := decodeNotice(data)
 		if isValid {
 			r.recordSource(r.getPath(id, now), from, now)
-			r.handleNotice(from, header, now)
+			r.handleNotice(from, message, now)
 		}
 		return isValid
 	}
@@ -273,7 +270,7 @@ func (r *Router) handleProbe(p *path, from *model.Peer, local netip.Addr, messag
 		r.handleReply(p, message, local, now)
 		return
 	}
-	p.probedAt, p.noticeCount = now, 0
+	p.probedAt = now
 	if r.isActive {
 		r.handleUpdate(p, message, now)
 	}
@@ -310,70 +307,5 @@ func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.D
 	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply.isLeaf):
 		// A peer that this probe has activated chooses its own uplinks, or a contact would list all its joiners.
 		r.addUplink(p, now)
-	}
-}
-
-// sendNotice tells the peer, through a relay, that this device is probing it without an answer.
-// Without a route, it tries a few of the devices that it hears.
-func (r *Router) sendNotice(p *path, now time.Duration) {
-	if hop, _ := r.findRelay(p.id, r.id, now); hop != nil && hop != p {
-		r.forwardNotice(r.findPeer(hop, now), r.MakeHeader(p.id))
-		return
-	}
-	if p.helpers == nil {
-		// Checks take their helpers in turn, so that one burst tries them all.
-		for step := 0; step < recentPathCount && len(p.helpers) < helperCount; step++ {
-			r.helperIndex = (r.helperIndex + 1) % recentPathCount
-			if helper := r.recent[r.helperIndex]; helper != nil && helper != p && now-helper.heardAt < maxSendGap {
-				p.helpers = append(p.helpers, helper)
-			}
-		}
-	}
-	for _, helper := range p.helpers {
-		r.forwardNotice(r.findPeer(helper, now), r.MakeHeader(p.id))
-	}
-}
-
-func (r *Router) forwardNotice(to *model.Peer, header Header) {
-	if to != nil {
-		r.buffer = header.Append(append(r.buffer[:0], kindNotice))
-		r.host.SendMessage(to, r.buffer, false)
-	}
-}
-
-func (r *Router) handleNotice(from *model.Peer, header Header, now time.Duration) {
-	if header.Destination != r.id {
-		if hop := r.findNextHop(header.Destination, GetNodeID(from.Device), now); hop != nil && header.HopLimit > 0 && hop.id != GetNodeID(from.Device) {
-			header.HopLimit--
-			r.forwardNotice(r.findPeer(hop, now), header)
-		}
-		return
-	}
-	if header.Source == r.id {
-		return
-	}
-	p := r.getPath(header.Source, now)
-	if now-p.noticesSince > maxSendGap {
-		p.noticeCount, p.noticesSince = 0, now
-	}
-	// Several helpers may deliver the notice of one probe.
-	if now-p.noticedAt >= minProbeInterval/2 {
-		p.noticeCount, p.noticedAt = p.noticeCount+1, now
-	}
-	switch {
-	case now-p.probedAt < maxSendGap:
-		// The probes arrive, so the replies may not.
-		r.startOptionalCheck(p, now)
-	case p.noticeCount >= closingNoticeCount:
-		if r.isInOwnSite(p.id) {
-			r.isolatedUntil = now + closedTime
-		}
-		r.MarkClosed(now)
-	case r.isActive && p.nextProbeAt == 0 && r.takeCheckToken(now):
-		if now < r.closedUntil {
-			r.closedUntil = now + closedTime // The hole will hide the firewall from later notices.
-		}
-		// Probes from both ends at once open a path through two NATs or firewalls.
-		r.startCheck(p, checkQuietly, now)
 	}
 }

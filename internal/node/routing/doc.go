@@ -11,7 +11,7 @@
 //
 //   - a probe that names another address than its own, which shows a NAT. A starting device asks two peers, and
 //     a member tells a peer whose source address is not the listed one.
-//   - three notices without a probe beside them. A sender whose datagrams go unanswered probes the path, and
+//   - notices without a probe beside them, which three challenges confirm (notice.go). A sender whose datagrams go unanswered probes the path, and
 //     sends each probe's notice through up to four devices that it does hear.
 //
 // It then becomes active, and so does every device that it, or an active device, probes. Routers become dormant
@@ -64,5 +64,5 @@
 //
 //   - 0 probe or reply: flags (1), table ID (4), varints of timestamp, version, token and rejected token, the
 //     receiver's address, the sender's public address, count (1) and advertisements, each behind its lifetime.
-//   - 1 notice: a Header.
+//   - 1 notice: a Header, step (1), challenge number (1).
 package routing

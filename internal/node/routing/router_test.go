@@ -128,10 +128,42 @@ func TestFirstHopHasItsAdvertisedCost(t *testing.T) {
 	}
 }
 
+// encodeNotice returns one from member 3 to member 1.
+func encodeNotice(step noticeStep, number uint8) []byte {
+	return append(Header{Source: 3 << 56, Destination: 1 << 56}.Append([]byte{kindNotice}), byte(step), number)
+}
+
+func TestOnlyTimelyAnswersWithoutDirectDatagramsCloseADevice(t *testing.T) {
+	for name, test := range map[string]struct {
+		step              noticeStep
+		delay             time.Duration
+		isHeard, isClosed bool
+	}{
+		"broken path":           {stepAnswer, 100 * time.Millisecond, false, true},
+		"late notices":          {stepReport, 100 * time.Millisecond, false, false},
+		"late answers":          {stepAnswer, 2 * time.Second, false, false},
+		"a completed handshake": {stepAnswer, 100 * time.Millisecond, true, false},
+	} {
+		router, _, members := startRouter()
+		now := startTime
+		router.HandleMessage(&members[1].Peer, netip.Addr{}, encodeNotice(stepReport, 0), now)
+		if test.isHeard {
+			router.RecordData(&members[2].Peer, now)
+		}
+		for number := range uint8(10) {
+			now += test.delay
+			router.HandleMessage(&members[1].Peer, netip.Addr{}, encodeNotice(test.step, number+1), now)
+		}
+		if actual := router.IsClosed(now); actual != test.isClosed {
+			t.Errorf("%s: IsClosed is %t; expected %t", name, actual, test.isClosed)
+		}
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	request := makeLargestProbe()
 	f.Add(request.append(nil))
-	f.Add(Header{Source: 3 << 56, Destination: 1 << 56}.Append([]byte{kindNotice}))
+	f.Add(encodeNotice(stepReport, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		router, host, members := startRouter()
 		for now := startTime; now < startTime+3*tickInterval; now += tickInterval {
