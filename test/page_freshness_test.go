@@ -3,27 +3,67 @@
 package test
 
 import (
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 )
+
+// readSumTime returns the "as of" time of the displayed sum. Times in the layout time.DateTime sort as strings.
+func (b browser) readSumTime() string {
+	b.t.Helper()
+	state, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.querySelector("#sum-state").textContent`))
+	_, asOf, _ := strings.Cut(strings.TrimSuffix(state, "."), "is complete as of ")
+	if _, parseErr := time.Parse(time.DateTime, asOf); err != nil || parseErr != nil {
+		b.t.Fatalf("#sum-state is %q, %v; expected a complete sum with its time", state, err)
+	}
+	return asOf
+}
 
 func TestWebPageDatesAStalledSum(t *testing.T) {
 	t.Parallel()
 	u := startSingleNode(t)
+	readNodeTime := func() string {
+		return decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).AsOf.Format(time.DateTime)
+	}
 	id, _ := u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "submit", "tally")
 	page, proxy := openPageThroughProxy(t, u)
+	page.runScript(`AbortSignal.timeout = () => undefined`) // a timeout would remove the sum on a slow machine
+	startTime := readNodeTime()
 	page.pressButton("Day's sum")
 	page.waitForText("#sum-state", "is complete as of")
+
 	stallEnd := make(chan struct{})
-	proxy.setFault("/v1/sum", stallRequests(stallEnd))
+	var isStalled atomic.Bool
+	proxy.setFault("/v1/sum", func(node http.Handler, writer http.ResponseWriter, request *http.Request) {
+		isStalled.Store(true)
+		stallRequests(stallEnd)(node, writer, request)
+	})
+	waitUntil(t, "a refresh of the sum is stalled", isStalled.Load)
+	stalledTime := page.readSumTime()
+	if nodeTime := readNodeTime(); stalledTime < startTime || stalledTime > nodeTime {
+		t.Fatalf("the sum is as of %s; expected a time from %s to %s", stalledTime, startTime, nodeTime)
+	}
+	waitUntil(t, "the node's time is after "+stalledTime, func() bool { return readNodeTime() > stalledTime })
+	correctionTime := readNodeTime()
 	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 10), "correct", id)
-	page.waitForText("#sum-state", "is complete as of")
+	page.waitForText("#sum-items", "Rice100 kg")
 	page.checkLayout("outdated-sum")
+	if asOf := page.readSumTime(); asOf != stalledTime {
+		t.Errorf("the stalled sum is as of %s; expected %s, which precedes the correction", asOf, stalledTime)
+	}
+
 	close(stallEnd)
 	page.waitForText("#sum-items", "Rice10 kg")
+	if asOf, nodeTime := page.readSumTime(), readNodeTime(); asOf < correctionTime || asOf > nodeTime {
+		t.Errorf("the corrected sum is as of %s; expected a time from %s to %s", asOf, correctionTime, nodeTime)
+	}
 	u.sendFile(0, "quarry.csv", formatSheet("Quarry", 5), "submit", "tally")
 	page.waitForText("#sum-items", "Rice15 kg")
 	page.waitForText("#sum-state", "is complete")
