@@ -154,13 +154,17 @@ func TestValidMapIsNotRefused(t *testing.T) {
 	expectSteps(t, "ignored warnings in arrays", append(encodeRequest(west, east, roads...), `{"ignore_properties":["reports"]}`...), directSteps)
 }
 
-// The same bytes could be the name of a ward or of a road, or a mapper's remark.
+// The same bytes could be the name of a ward or of a road, a mapper's remark,
+// or a tag of an OpenStreetMap export without IDs.
 func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T) {
 	area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,"name":"Hakuna njia"`)
 	for _, input := range [][]byte{
 		encodeLayers("truck", `"highway":"primary"`, area),
 		encodeLayers("truck", `"highway":"primary","name":"Main Road daraja limevunjika"`),
 		append(encodeOSM(`<tag k="note" v="daraja limevunjika"/>`, "", ""), encodeRequest(west, east)...),
+		encodeRequest(west, east, detourRoad,
+			encodeFeature("LineString", encodePoints(west, east), `"highway":"primary","operator":"flooded"`)),
+		encodeRequest(west, east, detourRoad, directRoad, encodeFeature("Point", "[0.002,0]", `"military":"checkpoint"`)),
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, input); result.ExitCode == 0 {
