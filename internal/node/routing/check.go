@@ -120,6 +120,13 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 		r.failCheck(p, now)
 		return
 	}
+	if !r.hasBudget(p.link != nil || p.mode == checkIfSilent, now) {
+		p.nextProbeAt = now + budgetDelay
+		if p.link == nil && p.mode != checkIfSilent {
+			p.nextProbeAt, p.nextCheckAt = 0, now+retryInterval // Whatever has asked for it asks again.
+		}
+		return
+	}
 	if p.sentCount == 0 {
 		p.startedAt = now
 	}
@@ -178,6 +185,7 @@ func (r *Router) sendProbes(p *path, peer *model.Peer, now time.Duration) {
 			to := *peer
 			to.Address = next.address
 			r.sendProbe(&to, &request, next.usesSecondPort)
+			r.budget.spentCount++
 		}
 	}
 }
@@ -288,6 +296,9 @@ func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.D
 		return // It answers an earlier process.
 	}
 	sample := now - reply.timestamp
+	if sample <= promptRoundTrip {
+		r.budget.spentCount = max(0, r.budget.spentCount-1)
+	}
 	// The estimate rises at once and falls slowly, so that a growing queue slows the probes.
 	p.roundTrip, p.provenAt, p.unansweredCount = max(sample, (3*p.roundTrip+sample)/4), now, 0
 	p.nextCheckAt, p.failureCount = now+retryInterval, 0

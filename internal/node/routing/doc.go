@@ -55,6 +55,8 @@
 //   - Advertisements: 16,384, each with 24 uplinks and 16 suspects; a device publishes one a second, after 16.
 //   - Links: 8,192. Each has one update of about 1 KB in flight, and at most 20 a second.
 //   - Checks that no link needs: 10 a second after 32; while dormant, one in 5 s after 4.
+//   - Originated messages without a reply in 0.4 s: 4 a second, one more for each link and 20 more on a gateway,
+//     after 256.
 //   - Hops: 16.
 //
 // # Messages

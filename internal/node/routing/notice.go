@@ -65,6 +65,9 @@ func (r *Router) forwardNotice(to *model.Peer, message notice) {
 	if to != nil {
 		r.buffer = append(message.Append(append(r.buffer[:0], kindNotice)), byte(message.step), message.number)
 		r.host.SendMessage(to, r.buffer, false)
+		if message.Source == r.id {
+			r.budget.spentCount++
+		}
 	}
 }
 
@@ -92,7 +95,7 @@ func (r *Router) handleNotice(from *model.Peer, message notice, now time.Duratio
 	case stepReport:
 		r.handleReport(p, from, now)
 	case stepChallenge:
-		if peer := r.findPeer(p, now); peer != nil {
+		if peer := r.findPeer(p, now); peer != nil && r.hasBudget(false, now) {
 			for range challengeProbeCount {
 				r.sendProbes(p, peer, now)
 			}
@@ -112,7 +115,7 @@ func (r *Router) handleReport(p *path, from *model.Peer, now time.Duration) {
 	if r.isInOwnSite(p.id) {
 		markedUntil = r.isolatedUntil
 	}
-	if now-p.challengedAt > challengeTimeout && markedUntil-now < closedTime/2 {
+	if now-p.challengedAt > challengeTimeout && markedUntil-now < closedTime/2 && r.hasBudget(false, now) {
 		p.challengeCount = 0
 		r.sendChallenge(p, from, now)
 	}

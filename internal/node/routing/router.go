@@ -70,6 +70,7 @@ type Router struct {
 	election
 	pathTable
 	checks      []*path // those with a nextProbeAt
+	budget      messageBudget
 	checkBudget tokenBucket
 	links       []*path // those with a link
 	table       table

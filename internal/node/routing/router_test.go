@@ -160,6 +160,25 @@ func TestOnlyTimelyAnswersWithoutDirectDatagramsCloseADevice(t *testing.T) {
 	}
 }
 
+func TestRouterWithoutAnswersKeepsItsBudget(t *testing.T) {
+	router, host, members := startRouter()
+	for id := range byte(200) {
+		members = append(members, makeMember(4+id))
+	}
+	router.SetMembers(members, startTime)
+	router.MarkClosed(startTime)
+	const duration = 100 * time.Second
+	for now := startTime; now < startTime+duration; now += 10 * time.Millisecond {
+		for _, member := range members {
+			router.SelectPath(&member.Peer, now)
+		}
+		router.Advance(now)
+	}
+	if limit := messageBurst + (baseMessageRate+gatewayMessageRate)*int(duration.Seconds()); len(host.messages) > limit || len(host.messages) == 0 {
+		t.Errorf("the router has sent %d messages; expected 1 to %d", len(host.messages), limit)
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	request := makeLargestProbe()
 	f.Add(request.append(nil))

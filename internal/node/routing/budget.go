@@ -1,0 +1,39 @@
+package routing
+
+import "time"
+
+// Starved processors make every path look failed, and probing them would starve the processors further. So a router
+// has a hard budget for the messages that it originates and that get no prompt reply.
+// The others are replies, or are forwarded, one for one.
+const (
+	// The budget grows by baseMessageRate a second, by one for each link, and by gatewayMessageRate on a gateway.
+	baseMessageRate, gatewayMessageRate = 4, 20
+	// messageBurst covers the start of an overlay and the failure of a relay.
+	messageBurst = 256
+	// reservedMessageCount of it is kept for links and for the relays in use.
+	reservedMessageCount = messageBurst / 2
+	// A reply within promptRoundTrip refunds its probe.
+	promptRoundTrip = 400 * time.Millisecond
+	// budgetDelay is how long a check without budget waits. That counts as no miss.
+	budgetDelay = 250 * time.Millisecond
+)
+
+// messageBudget is full when it has its zero value.
+type messageBudget struct {
+	spentCount float64
+	updatedAt  time.Duration
+}
+
+// hasBudget reports whether a message may be originated. It may overdraw the budget by one round of a check.
+func (r *Router) hasBudget(mayUseReserve bool, now time.Duration) bool {
+	rate, limit := baseMessageRate+len(r.links), messageBurst
+	if r.role == roleGateway {
+		rate += gatewayMessageRate
+	}
+	if !mayUseReserve {
+		limit -= reservedMessageCount
+	}
+	budget := &r.budget
+	budget.spentCount, budget.updatedAt = max(0, budget.spentCount-float64(rate)*(now-budget.updatedAt).Seconds()), now
+	return budget.spentCount < float64(limit)
+}
