@@ -12,7 +12,7 @@ A camp whose router passed only TCP never joined: 0 of its 48 jobs committed. No
 
 - The TCP port has the mesh port's number, so `--peer` needs no second form. It is opened after the API, which may have been given the same number.
 - A successful dial does not prove that UDP is blocked: the contact may have started between the last hello and the dial. So a stream is used only after three more hellos go unanswered, and any UDP answer closes it.
-- A device without UDP sends no notices. They would make every open member that it probes declare itself closed.
+- A device without UDP sends no notices. They would make every open member that it probes declare itself closed. Nor do its local neighbors: one that had joined through it closed all relays, and then found none to dial.
 - TLS, port 443 and HTTP proxies are not supported.
 
 ## Port mapping

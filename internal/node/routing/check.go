@@ -134,7 +134,7 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 		r.sendProbes(p, peer, now)
 		// A dormant router waits for one probe, because most checks end with it.
 		// Without UDP the fault is this device's, and a notice would close the peer.
-		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) && (!r.isUDPBlocked || r.isInOwnSite(p.id)) {
+		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) && (!r.expectsBlockedUDP(now) || r.isInOwnSite(p.id)) {
 			r.sendNotice(p, now)
 		}
 	}
@@ -231,7 +231,7 @@ func (r *Router) appendTargets(targets []target, id NodeID) []target {
 func (r *Router) makeProbe(p *path) probe {
 	return probe{
 		isActive: r.isActive, hasClosedDevice: r.hasClosedDevice, tableID: r.table.id, siteClaim: r.makeSiteClaim(),
-		isUplink: p.link != nil && p.link.isUplink, isLeaf: r.role == roleLeaf,
+		isUplink: p.link != nil && p.link.isUplink, isLeaf: r.role == roleLeaf, isUDPBlocked: r.isUDPBlocked,
 	}
 }
 
@@ -276,6 +276,11 @@ func (r *Router) handleProbe(p *path, from *model.Peer, local netip.Addr, messag
 	r.recordObservedAddress(message.observed, local, now)
 	if message.isReply {
 		r.handleReply(p, message, local, now)
+	}
+	if message.isUDPBlocked && p.isLocal {
+		r.neighborBlockedUntil = now + linkTimeout
+	}
+	if message.isReply {
 		return
 	}
 	p.probedAt = now

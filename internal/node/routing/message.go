@@ -54,6 +54,7 @@ type probe struct {
 	hasClosedDevice bool
 	isUplink        bool // the sender has chosen the receiver
 	isLeaf          bool
+	isUDPBlocked    bool
 	tableID         uint32
 	// A reply repeats timestamp and version. With updates, the receiver has the requester's table up to version.
 	timestamp time.Duration
@@ -65,7 +66,7 @@ type probe struct {
 }
 
 func (p *probe) listFlags() []*bool {
-	return []*bool{&p.isReply, &p.isActive, &p.hasClosedDevice, &p.isUplink, &p.isLeaf, &p.isAtOwnAddress, &p.reachesFirstGateway}
+	return []*bool{&p.isReply, &p.isActive, &p.hasClosedDevice, &p.isUplink, &p.isLeaf, &p.isAtOwnAddress, &p.reachesFirstGateway, &p.isUDPBlocked}
 }
 
 func packFlags(flags ...*bool) (packed byte) {

@@ -78,12 +78,13 @@ type Router struct {
 	explorer    explorer
 	publisher   publisher
 
-	isActive         bool
-	activeSince      time.Duration
-	hasClosedDevice  bool // this one, or one in the table
-	provisionalUntil time.Duration
-	closedUntil      time.Duration
-	isUDPBlocked     bool
+	isActive             bool
+	activeSince          time.Duration
+	hasClosedDevice      bool // this one, or one in the table
+	provisionalUntil     time.Duration
+	closedUntil          time.Duration
+	neighborBlockedUntil time.Duration // a local neighbor has reported isUDPBlocked
+	isUDPBlocked         bool
 
 	nextTickAt, deadline time.Duration
 	buffer               []byte
@@ -210,6 +211,10 @@ func (r *Router) SetUDPBlocked(isBlocked bool, now time.Duration) {
 		r.announceClosure(now)
 		r.explorer.resetBackoff()
 	}
+}
+
+func (r *Router) expectsBlockedUDP(now time.Duration) bool {
+	return r.isUDPBlocked || now < r.neighborBlockedUntil
 }
 
 func (r *Router) announceClosure(now time.Duration) {

@@ -128,7 +128,7 @@ func (r *Router) isUplinkRedundant(p *path, counts uplinkCounts) bool {
 // an uplink, if UDP is known to be blocked or reaches no such device.
 func (r *Router) considerStream(p *path, now time.Duration) {
 	member, counts := findMember(r.members, p.id), r.countUplinks()
-	if member != nil && !r.isAttached && (r.isUDPBlocked || counts.open == 0) && r.isOpen(p.id) && !r.isInOwnSite(p.id) &&
+	if member != nil && !r.isAttached && (r.expectsBlockedUDP(now) || counts.open == 0) && r.isOpen(p.id) && !r.isInOwnSite(p.id) &&
 		(p.link != nil && p.link.isUplink || p.link == nil && r.isUplinkUseful(p.id, counts)) {
 		r.host.OpenStream(member.Address)
 		p.nextCheckAt = min(p.nextCheckAt, now+maxStreamRetryInterval)
