@@ -61,7 +61,7 @@ With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 90
 - **A clone behind another NAT** was never resolved (seed 123), because the protocol reaches the other process by its address alone. The router now reports a listed process that keeps overtaking its advertisement.
 - **One helper for a notice** rarely was the only device that joins two halves, so on 2 of 6 seeds the first job after such a cut timed out. A dormant router now uses four, in turn, and checks a failed path again at its next datagram. Four random ones still failed on 2 of 100 seeds, and three times as many checks made routing 2% of the messages of a routed mesh under churn.
 - **A lasting loop** (seed 20347). A device used its own measurement for a first hop, and its neighbors the advertised cost, so two of them routed through each other. All now use the advertised one.
-- **Overload looked like a broken path.** Three notices without a probe closed a device, and one closed device activates the whole mesh. But a full socket drops probes while their notices wait at a helper, and after an eviction no probe can be opened until the next handshake. Closing now needs three challenges in a row, each answered in time and without a retransmission. Once active, 350 starved nodes had sent 100 to 190 routing datagrams a second each, for good, so a router also has a budget. One for all its messages starved hole punching and evicted devices in a chain, so a prompt reply now refunds its probe.
+- **Overload looked like a broken path.** Three notices without a probe closed a device, and one closed device activates the whole mesh. But a full socket drops probes while their notices wait at a helper, and after an eviction no probe can be opened until the next handshake. Closing now needs three challenges in a row, each answered in time and without a retransmission. Once active, 350 starved nodes had sent 100 to 190 routing datagrams a second each, for good, so a router also has a budget. One for all its messages starved hole punching and evicted devices in a chain, so a prompt reply now refunds its probe. Fruitless searches for shortcuts then used it up on isolated clients (seed 51161), so they get only a third of it.
 - **Leaves kept the direct path to their contact** for ever, because its traffic kept proving it: 142 mappings for 40 devices.
 
 ## Open

@@ -71,7 +71,8 @@ func (r *Router) takeCheckToken(now time.Duration) bool {
 }
 
 func (r *Router) startOptionalCheck(p *path, now time.Duration) {
-	if p.nextProbeAt == 0 && now >= p.nextCheckAt && (r.isActive || now >= p.heldUntil) && (p.link != nil || r.takeCheckToken(now)) {
+	if p.nextProbeAt == 0 && now >= p.nextCheckAt && (r.isActive || now >= p.heldUntil) &&
+		r.hasBudget(p.getBurst(checkWithNotices), now) && (p.link != nil || r.takeCheckToken(now)) {
 		r.startCheck(p, checkWithNotices, now)
 	}
 }
@@ -120,9 +121,9 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 		r.failCheck(p, now)
 		return
 	}
-	if !r.hasBudget(p.link != nil || p.mode == checkIfSilent, now) {
+	if !r.hasBudget(p.getBurst(p.mode), now) {
 		p.nextProbeAt = now + budgetDelay
-		if p.link == nil && p.mode != checkIfSilent {
+		if p.getBurst(p.mode) != messageBurst {
 			p.nextProbeAt, p.nextCheckAt = 0, now+retryInterval // Whatever has asked for it asks again.
 		}
 		return

@@ -56,7 +56,7 @@
 //   - Links: 8,192. Each has one update of about 1 KB in flight, and at most 20 a second.
 //   - Checks that no link needs: 10 a second after 32; while dormant, one in 5 s after 4.
 //   - Originated messages without a reply in 0.4 s: 4 a second, one more for each link and 20 more on a gateway,
-//     after 256.
+//     after 384.
 //   - Hops: 16.
 //
 // # Messages

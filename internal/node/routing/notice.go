@@ -95,7 +95,7 @@ func (r *Router) handleNotice(from *model.Peer, message notice, now time.Duratio
 	case stepReport:
 		r.handleReport(p, from, now)
 	case stepChallenge:
-		if peer := r.findPeer(p, now); peer != nil && r.hasBudget(false, now) {
+		if peer := r.findPeer(p, now); peer != nil && r.hasBudget(repairBurst, now) {
 			for range challengeProbeCount {
 				r.sendProbes(p, peer, now)
 			}
@@ -115,7 +115,7 @@ func (r *Router) handleReport(p *path, from *model.Peer, now time.Duration) {
 	if r.isInOwnSite(p.id) {
 		markedUntil = r.isolatedUntil
 	}
-	if now-p.challengedAt > challengeTimeout && markedUntil-now < closedTime/2 && r.hasBudget(false, now) {
+	if now-p.challengedAt > challengeTimeout && markedUntil-now < closedTime/2 && r.hasBudget(repairBurst, now) {
 		p.challengeCount = 0
 		r.sendChallenge(p, from, now)
 	}
