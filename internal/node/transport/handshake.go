@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -160,6 +161,9 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 		t.sendHandshake(d.route, challenge{}, s, message.challenge)
 	}
 	t.openHeldDatagrams(s, now)
+	if s.isDropped() {
+		return
+	}
 	t.recordRunningProcess(s, message.answered.getIssueTime(), now)
 	t.completeHandshakes(s, message.answered.getHandshakeID(), now)
 }
@@ -270,21 +274,26 @@ func (t *Transport) holdDatagram(d datagram, now time.Duration) {
 	t.held = append(t.held, heldDatagram{datagram{bytes.Clone(d.data), d.route}, now})
 }
 
+// openHeldDatagrams removes the datagrams of s before it opens any, because one that was relayed inside them
+// may be held in turn, or complete another handshake.
 func (t *Transport) openHeldDatagrams(s *session, now time.Duration) {
-	remaining := t.held[:0]
-	for _, held := range t.held {
-		header, isMatch := s.matchHeader(held.data)
-		switch {
-		case now-held.receivedAt > maxPacketLifetime:
+	var matching []datagram
+	t.held = slices.DeleteFunc(t.held, func(held heldDatagram) bool {
+		if now-held.receivedAt > maxPacketLifetime {
 			t.counters.countDrop(dropUnknownSender)
-		case !isMatch:
-			remaining = append(remaining, held)
-		case s.isAfterPredecessors(&header):
-			t.openData(s, &header, held.datagram, now)
-		default:
+			return true
+		}
+		_, isMatch := s.matchHeader(held.data)
+		if isMatch {
+			matching = append(matching, held.datagram)
+		}
+		return isMatch
+	})
+	for _, d := range matching {
+		if header, _ := s.matchHeader(d.data); !s.isDropped() && s.isAfterPredecessors(&header) {
+			t.openData(s, &header, d, now)
+		} else {
 			t.counters.countDrop(dropReplay)
 		}
 	}
-	clear(t.held[len(remaining):])
-	t.held = remaining
 }

@@ -91,6 +91,25 @@ func TestRelayCannotSpeakForAnotherDevice(t *testing.T) {
 	b.expectNoMessage(t)
 }
 
+// The outer datagram waits for the relay's handshake, and the inner one must then wait for its origin's.
+func TestHeldDatagramMayCarryAnotherThatIsHeld(t *testing.T) {
+	invite := newInvite()
+	a, relay, b := startDevice(t, invite), startDevice(t, invite), startDevice(t, invite)
+	for _, e := range []*endpoint{a, relay} {
+		e.SetMembers(1, listMembers(a, relay, b))
+	}
+	a.mutex.Lock()
+	inner := newPacket(route{}, classControl, dataHeaderSize)
+	copy(inner.appendFrame(frameMessage, Control, 4), "text")
+	a.encryptPacket(a.findSession(b.peer, a.clock.now()), inner, false)
+	a.mutex.Unlock()
+	relay.mutex.Lock()
+	header := routing.Header{Source: routing.GetNodeID(a.peer.Device), Destination: routing.GetNodeID(b.peer.Device)}
+	relay.sendToHop(b.peer, header, inner, relay.clock.now())
+	relay.unlockAndTransmit()
+	b.expectText(t, a, "text")
+}
+
 func TestRelayForwardsNothingForARefusedDevice(t *testing.T) {
 	a, relay, b := startRelayedPair(t)
 	relay.refuseDevice(a.peer.Device, identity.ErrKeyRevoked)
