@@ -36,7 +36,11 @@ func (t *task) sampleCommittedRun(record *model.Record) {
 // startSpotCheck adds those of other devices to votes, of which the first is that of this device's outcome.
 func (s *Scheduler) startSpotCheck(job *model.Job, votes []vote, outcome *model.Outcome) {
 	isChecking := slices.ContainsFunc(s.spotChecks, func(check *spotCheck) bool { return check.job.ID == job.ID })
-	if votes[0].IsInconclusive || isChecking || len(s.spotChecks) == maxSpotChecks {
+	// Without another worker, the check would only keep the job's blobs on disk for spotCheckLifetime.
+	hasOtherWorker := slices.ContainsFunc(s.env.View.Members, func(member *model.Member) bool {
+		return s.workers.isWorker(member) && member.Device != s.env.Self.Device
+	})
+	if !hasOtherWorker || votes[0].IsInconclusive || isChecking || len(s.spotChecks) == maxSpotChecks {
 		return
 	}
 	check := &spotCheck{comparison: comparison{scheduler: s, job: job, purpose: model.RerunSpotCheck, votes: votes}}
