@@ -47,8 +47,9 @@ func TestFailedSelfCheckRunsOnAnotherDevice(t *testing.T) {
 	}
 	counters, err := faulty.ReadCounters(t.Context())
 	requireNoError(t, err)
-	if count := counters["execution_failures"]; count != 1 {
-		t.Errorf("the faulty worker counts %v failed executions; expected 1", count)
+	// It also fails each spot check of the healthy worker's run that it is asked for.
+	if count, rerunCount := counters["execution_failures"], counters["reruns"]; count < 1 || count > 1+rerunCount {
+		t.Errorf("the faulty worker counts %v failed executions and %v reruns; expected 1 failure beside the reruns", count, rerunCount)
 	}
 	waitUntilListedAsFaulty(t, cluster.ListNodes(), faulty)
 }

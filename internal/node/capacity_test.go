@@ -76,6 +76,8 @@ func TestCorruptBlobsAreRestoredAndInputsAreDeleted(t *testing.T) {
 	if output := readOutput(t, holder, answer); len(output) != zeroWriterSize {
 		t.Fatalf("output has %d bytes; expected %d", len(output), zeroWriterSize)
 	}
+	// If the job is sampled for a spot check, its input stays until another worker has repeated it.
+	requireNoError(t, holder.SetAcceptingJobs(true))
 	for index, node := range mesh.nodes {
 		waitUntil(t, func() string {
 			node.driver.Load().collectBlobs(blob.CollectAll)
