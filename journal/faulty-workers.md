@@ -63,3 +63,7 @@ A test of refusals at 70% load went from 4.63% to 5.04%, over its limit of 5%, a
 - Two devices with the same defect outvote a healthy one. Flipped bits are independent, but a miscompilation is not.
 - The only device of its platform cannot be found, unless its errors fail a self-check or a verification, which then protect the result.
 - Corruption in the node process, after the run, is outside all three checks.
+
+## Tests that sampling made flaky
+
+A spot check is random, so a test that it disturbs fails about once in a hundred jobs. One such failure showed that a mesh with one worker kept a sampled job's program on a full disk for two minutes; no check starts there now. Running the short tests once with `SpotCheckShare` at 1 found two more, which expected an exact count of failures and an input's deletion while the other workers were paused. Repeat that run after changing the checks; only the two tests of `bench`, which judge P5, should fail.

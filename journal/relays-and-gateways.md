@@ -69,3 +69,16 @@ With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 90
 - The simulator gives a relayed blob no time on the relay's link.
 - A relay divides its uplink only when its own queue or socket is backlogged. It cannot see a queue in a router.
 - Isolated clients each keep an advertisement, and a gateway packs no datagrams for another site.
+
+## Saturated processors, before and after
+
+`ceres bench --headline --nodes 500 --rate 1000 --duration 15s` on 9 cores of a quiet machine, with a RAM disk, alternating with the release before relays. That load just fills the cores.
+
+| Build | Runs that ended within 110 s | Jobs missed, of about 15,000 | p99 in ms |
+| --- | --- | --- | --- |
+| Without relays, first series | 3 of 3 | 0, 0, 885 | 759, 867, 10,000 |
+| Relays, before the challenges | 1 of 3 | 47 | 7,026 |
+| Without relays, second series | 3 of 3 | 4, 90, 222 | 1,373, 1,322, 10,000 |
+| Relays with the challenges, before the budget | 3 of 3 | 0, 10, 62 | 962, 873, 1,228 |
+
+No test had shown the storm. It appeared in a routine comparison of the headline load, in the one run whose host was short of CPU time.
