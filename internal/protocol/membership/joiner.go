@@ -141,7 +141,8 @@ func (j *joiner) setAddress(address string) {
 
 // isEntryCurrent compares the fields of a member that change while its process runs.
 func isEntryCurrent(listed, member *model.Member) bool {
-	return listed.Address == member.Address && listed.Site == member.Site && listed.IsSlow == member.IsSlow && listed.Stability == member.Stability
+	return listed.Address == member.Address && listed.Site == member.Site && listed.IsSlow == member.IsSlow &&
+		listed.IsRemote == member.IsRemote && listed.Stability == member.Stability
 }
 
 func (j *joiner) isListedCorrectly() bool {

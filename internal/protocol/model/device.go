@@ -72,6 +72,8 @@ type Member struct {
 	Site uint32
 	// IsSlow ranks the member behind all others for groups, and as leader, relay and poller. It still votes on views.
 	IsSlow bool
+	// IsRemote means that the member is behind a much slower or longer link than most. Fewer than half of the present members are.
+	IsRemote bool
 	// Stability is the number of departures after which the member is no longer stable, up to MaxStability.
 	Stability uint8
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.
