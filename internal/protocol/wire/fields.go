@@ -21,7 +21,7 @@ func codeMemberFields(c *coder, member *model.Member) {
 	codeStringField(c, 2, &member.Name)
 	codeField(c, 3, &member.MaxFeatureLevel, codeUint)
 	codeField(c, 4, &member.Platform, codeUint)
-	codeField(c, 8, &member.IsRemote, codeBool)
+	codeFlagField(c, 8, &member.IsRemote)
 }
 
 // Tags 16 and 17 belong to decodeFormat3ViewState.
