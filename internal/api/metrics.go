@@ -91,6 +91,8 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("repair_bytes_received", "Bytes of sync, handover and view snapshot messages received.", status.RepairBytesReceived)
 	emitCounter("repaired_bytes", "Bytes of the records that repair has added.", status.RepairedBytes)
 	emitCounter("store_syncs", "Disk syncs of the record store.", status.StoreSyncs)
+	output <- prometheus.MustNewConstMetric(prometheus.NewDesc("ceres_store_sync_seconds_total", "Time that those syncs and their writes took.", nil, nil),
+		prometheus.CounterValue, status.StoreSyncTime.Seconds())
 	emitCounter("views_installed", "Views installed.", status.ViewsInstalled)
 	emitCounters := func(name, help, label string, values map[string]uint64) {
 		description := prometheus.NewDesc("ceres_"+name+"_total", help, []string{label}, nil)

@@ -34,6 +34,7 @@ type Counters struct {
 	MalformedMessages   uint64
 	DroppedMessages     uint64 // refused by the full event queue
 	StoreSyncs          uint64
+	StoreSyncTime       time.Duration
 	ViewsInstalled      uint64
 	DatagramsSent       uint64
 	DatagramsReceived   uint64
@@ -122,7 +123,7 @@ type Status struct {
 func (n *Node) GetStatus() Status {
 	d := n.driver.Load()
 	status, err := call(context.Background(), d, func(done func(Status)) {
-		status := Status{Status: d.core.GetStatus(), MergeStage: d.core.GetMergeStage(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		status := Status{Status: d.core.GetStatus(), MergeStage: d.core.GetMergeStage(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount(), StoreSyncTime: d.storage.GetSyncTime()}}
 		status.Paths, status.LookupFailures = d.paths.monitor.GetReport(), d.listLookupFailures()
 		if !status.IsMember {
 			status.JoinError = d.explainJoinFailure()
@@ -150,6 +151,7 @@ func (n *Node) GetStatus() Status {
 		MalformedMessages:   n.counters.malformedMessages.Load(),
 		DroppedMessages:     n.counters.droppedMessages.Load(),
 		StoreSyncs:          status.StoreSyncs,
+		StoreSyncTime:       status.StoreSyncTime,
 		ViewsInstalled:      n.counters.viewsInstalled.Load(),
 		DatagramsSent:       traffic.DatagramsSent,
 		DatagramsReceived:   traffic.DatagramsReceived,

@@ -102,7 +102,10 @@ func (s *Store) waitForCommit() (callbacks []func(), err error) {
 
 func (s *Store) runCommits() {
 	for range s.commitRequests {
-		s.commitResults <- s.commitBuffer()
+		startTime := time.Now()
+		err := s.commitBuffer()
+		s.syncTime.Add(int64(time.Since(startTime)))
+		s.commitResults <- err
 		s.options.OnCommit()
 	}
 }

@@ -36,6 +36,7 @@ type Store struct {
 	commitCount    uint64 // commits in the store's lifetime; see history.go
 	watermark      *watermark
 	syncCount      uint64
+	syncTime       atomic.Int64 // nanoseconds
 	// IsRestoredInPlace means that Open found a backup among later logs, and deleted those.
 	IsRestoredInPlace bool
 	// LacksCommits means that Open found fewer commits than were synced. The next commit erases that evidence.
@@ -136,6 +137,9 @@ func (s *Store) GetDurableCommitCount() uint64 { return s.watermark.commitCount.
 
 // GetSyncCount returns the number of synced commits since Open.
 func (s *Store) GetSyncCount() uint64 { return s.syncCount }
+
+// GetSyncTime returns the time that those commits took.
+func (s *Store) GetSyncTime() time.Duration { return time.Duration(s.syncTime.Load()) }
 
 // Close closes the store as a crash would: writes since the last commit are
 // lost unless Flush was called, and their Sync callbacks never run.

@@ -206,6 +206,9 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 		r.recording.Backhaul = new(r.cluster.GetBackhaulLoad(first.backhauls, last.backhauls))
 	}
 	r.recording.Usage = *last.usage.Subtract(first.usage)
+	r.recording.UsageDuration = last.time - first.time
+	coreTimes := last.coreTimes.Subtract(first.coreTimes)
+	r.recording.Machines = []Machine{{CoreTimes: coreTimes, ReadyTime: r.recording.ReadyTime}}
 	r.recording.DriverCPUTime = last.driverCPUTime - first.driverCPUTime
 	r.recording.UsageJobCount = r.recording.Samples.CountOutcomes(first.time, last.time)
 	if err := faults.Wait(); err != nil && !errors.Is(err, context.Canceled) {
@@ -253,6 +256,7 @@ type snapshot struct {
 	time          time.Duration // the middle of the sweep over the nodes
 	usage         *harness.Usage
 	driverCPUTime time.Duration
+	coreTimes     harness.CoreTimes
 	backhauls     harness.BackhaulUsage
 	backhaulErr   error
 }
@@ -260,7 +264,7 @@ type snapshot struct {
 func (r *runner) takeSnapshot(ctx context.Context, sampleTime time.Duration) snapshot {
 	_ = r.sleepUntil(ctx, sampleTime) // The caller checks ctx.
 	start, driverCPUTime := r.driver.Recorder.Now(), harness.MeasureOwnCPUTime()
-	taken := snapshot{driverCPUTime: driverCPUTime}
+	taken := snapshot{driverCPUTime: driverCPUTime, coreTimes: harness.MeasureCoreTimes()}
 	if r.config.Cluster.BackhaulRate > 0 {
 		taken.backhauls, taken.backhaulErr = r.cluster.MeasureBackhauls(ctx)
 	}

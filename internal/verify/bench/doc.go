@@ -21,6 +21,8 @@
 //     to the outcome.
 //   - phases, slowest_phases: Mean milliseconds in each phase of a job, for all jobs and for the
 //     slowest 1%.
+//   - profile: Where the time goes; see [Profile]. Its phases add "client", the time that no node has
+//     reported, and "failover", which is that time for a job that another node has answered.
 //   - missed: refused + timed_out + not_sent.
 //   - miss_examples: The first node, the times and the last error of up to 20 jobs without an outcome.
 //   - violations, verdict: Broken promises and invalid answers in the whole run; the checker's report.

@@ -15,7 +15,7 @@ import (
 )
 
 // recordingFormat names the file format and its version. It is the gzip comment.
-const recordingFormat = "ceres bench recording 1"
+const recordingFormat = "ceres bench recording 2"
 
 // Recording is everything that one bench process observed. Its times count from
 // the start of the warm-up.
@@ -39,10 +39,13 @@ type Recording struct {
 	VictimCount int
 	// Backlog holds the sum of the nodes' uncommitted records at every backlogInterval.
 	Backlog []int
-	// Usage and DriverCPUTime were consumed while UsageJobCount jobs completed.
+	// Usage and DriverCPUTime were consumed in UsageDuration, while UsageJobCount jobs completed.
+	UsageDuration time.Duration
 	Usage         harness.Usage
 	DriverCPUTime time.Duration
 	UsageJobCount int
+	// Machines has one entry for each recording that was merged.
+	Machines []Machine
 	// Backhaul is nil unless the local sites have backhauls.
 	Backhaul *harness.BackhaulLoad
 	// SitedJobCount jobs have a worker whose site is known.
@@ -104,6 +107,11 @@ func MergeRecordings(recordings []*Recording) (*Recording, error) {
 			process.Node = GetMergedNodeIndex(index, process.Node)
 		}
 		merged.History.Merge(&part.History)
+		for sampleIndex := range part.Samples {
+			part.Samples[sampleIndex].MachineIndex = index
+		}
+		merged.Machines = append(merged.Machines, part.Machines...)
+		merged.UsageDuration = max(merged.UsageDuration, part.UsageDuration)
 		merged.Samples = append(merged.Samples, part.Samples...)
 		merged.Defects.Count += part.Defects.Count
 		merged.Defects.Examples = append(merged.Defects.Examples, part.Defects.Examples...)

@@ -61,6 +61,7 @@ type Report struct {
 	// Phases holds the mean time per phase of all jobs, and SlowestPhases that of the slowest 1%.
 	Phases        []client.Phase `json:"phases"`
 	SlowestPhases []client.Phase `json:"slowest_phases"`
+	Profile       Profile        `json:"profile"`
 
 	ExecutionsPerJob        float64               `json:"executions_per_job"`
 	CPUMillisPerJob         float64               `json:"cpu_ms_per_job"` // nodes and executors
@@ -105,6 +106,7 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 		Latency:         samples.Summarize(r.Timeout),
 		Phases:          samples.ComputeMeanPhases(1),
 		SlowestPhases:   samples.ComputeMeanPhases(0.01),
+		Profile:         r.buildProfile(samples),
 		KillCount:       r.KillCount,
 		ReadySeconds:    r.ReadyTime.Seconds(),
 		Verdict: load.Verdict{
@@ -208,5 +210,5 @@ func (r *Report) String() string {
 	if r.SameSiteShare != nil {
 		fmt.Fprintf(&text, "sites      %.1f%% of jobs ran at the submitter's site\n", 100**r.SameSiteShare)
 	}
-	return text.String() + "\n" + r.Verdict.String()
+	return text.String() + "\n" + r.Profile.String() + "\n" + r.Verdict.String()
 }

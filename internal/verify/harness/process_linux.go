@@ -80,6 +80,8 @@ func readResources(processID int) (Usage, error) {
 	}
 	usage := Usage{
 		NodeCPUTime:     time.Duration(stat.UTime+stat.STime) * clockTick,
+		NodeKernelTime:  time.Duration(stat.STime) * clockTick,
+		RunQueueTime:    readRunQueueTime(processID),
 		ExecutorCPUTime: time.Duration(stat.CUTime+stat.CSTime) * clockTick,
 		NodeRSS:         int64(stat.ResidentMemory()),
 		MaxNodeRSS:      int64(stat.ResidentMemory()),
@@ -96,6 +98,27 @@ func readResources(processID int) (Usage, error) {
 		}
 	}
 	return usage, nil
+}
+
+func readRunQueueTime(processID int) (total time.Duration) {
+	threads, _ := procfs.AllThreads(processID) // A process that has exited has none.
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			total += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return total
+}
+
+// MeasureCoreTimes returns the totals of all cores of the machine since its boot.
+func MeasureCoreTimes() CoreTimes {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return CoreTimes{}
+	}
+	stat, _ := fileSystem.Stat() // The report omits a machine without times.
+	total := stat.CPUTotal
+	return CoreTimes{User: total.User + total.Nice, Kernel: total.System, Interrupts: total.IRQ + total.SoftIRQ, DiskWait: total.Iowait, Stolen: total.Steal, Idle: total.Idle}
 }
 
 // MeasureOwnCPUTime returns the CPU time of the calling process.

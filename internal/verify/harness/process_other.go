@@ -19,6 +19,9 @@ func setSuspended([]*os.Process, bool) error { return errors.New("pausing a proc
 
 func readResources(int) (Usage, error) { return Usage{}, nil }
 
+// MeasureCoreTimes returns zeros, because accounting requires Linux.
+func MeasureCoreTimes() CoreTimes { return CoreTimes{} }
+
 // MeasureOwnCPUTime returns 0, because accounting requires Linux.
 func MeasureOwnCPUTime() time.Duration { return 0 }
 

@@ -28,12 +28,15 @@ const (
 	CounterRepairBytesReceived = "repair_bytes_received"
 	CounterPollResultsSent     = "messages_sent/PresenceResult"
 	CounterRepairedBytes       = "repaired_bytes"
+	CounterStoreSyncSeconds    = "store_sync_seconds"
 )
 
 // Usage is what a set of nodes has consumed.
 type Usage struct {
 	// Totals since the start, exited processes included.
 	NodeCPUTime, ExecutorCPUTime time.Duration
+	// NodeKernelTime is a part of NodeCPUTime. For RunQueueTime, a node's threads were runnable without a core.
+	NodeKernelTime, RunQueueTime time.Duration
 	Counters                     map[string]float64
 
 	// Present values, in bytes, of the ProcessCount running node processes.
@@ -47,6 +50,8 @@ func (u *Usage) addTotals(other *Usage) {
 	u.PeakNodeRSS = max(u.PeakNodeRSS, other.PeakNodeRSS)
 	u.NodeCPUTime += other.NodeCPUTime
 	u.ExecutorCPUTime += other.ExecutorCPUTime
+	u.NodeKernelTime += other.NodeKernelTime
+	u.RunQueueTime += other.RunQueueTime
 	if u.Counters == nil {
 		u.Counters = map[string]float64{}
 	}
@@ -69,6 +74,8 @@ func (u *Usage) Subtract(earlier *Usage) *Usage {
 	difference := *u
 	difference.NodeCPUTime -= earlier.NodeCPUTime
 	difference.ExecutorCPUTime -= earlier.ExecutorCPUTime
+	difference.NodeKernelTime -= earlier.NodeKernelTime
+	difference.RunQueueTime -= earlier.RunQueueTime
 	difference.Counters = maps.Clone(u.Counters)
 	for name, value := range difference.Counters {
 		difference.Counters[name] = max(value-earlier.Counters[name], 0)

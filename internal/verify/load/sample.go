@@ -27,6 +27,7 @@ type Sample struct {
 	Start, End    time.Duration
 	Node          int    // the first submitter, or -1
 	AnsweringNode int    // the node that returned the outcome
+	MachineIndex  int    // the client's machine, in merged recordings
 	Worker        string // the device ID in the outcome
 	Result        Result
 	// LastError is the error of the last attempt, if the client received no outcome.
@@ -109,10 +110,16 @@ func (s Samples) Summarize(timeout time.Duration) Latency {
 		return summary
 	}
 	slices.Sort(latencies)
-	getPercentile := func(fraction float64) float64 {
-		return float64(latencies[int(math.Ceil(fraction*float64(len(latencies))))-1].Microseconds()) / 1000
-	}
-	summary.P50Millis, summary.P90Millis, summary.P99Millis = getPercentile(0.5), getPercentile(0.9), getPercentile(0.99)
-	summary.P999Millis, summary.MaxMillis = getPercentile(0.999), getPercentile(1)
+	getMillis := func(fraction float64) float64 { return ConvertToMillis(GetPercentile(latencies, fraction)) }
+	summary.P50Millis, summary.P90Millis, summary.P99Millis = getMillis(0.5), getMillis(0.9), getMillis(0.99)
+	summary.P999Millis, summary.MaxMillis = getMillis(0.999), getMillis(1)
 	return summary
 }
+
+// GetPercentile returns the nearest-rank percentile of sorted, which must not be empty. fraction is above 0.
+func GetPercentile[T any](sorted []T, fraction float64) T {
+	return sorted[int(math.Ceil(fraction*float64(len(sorted))))-1]
+}
+
+// ConvertToMillis rounds duration down to a microsecond.
+func ConvertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
