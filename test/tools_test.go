@@ -73,7 +73,7 @@ func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 	var processes sync.WaitGroup
 	for index, path := range paths {
 		processes.Go(func() {
-			results[index] = runCeres(t, "", "bench", "--nodes", "2", "--invite-file", cluster.GetInviteFile(), "--peer", cluster.ListNodes()[0].Address,
+			results[index] = runCeres(t, "", "bench", "--nodes", "2", "--attached-share", "0.5", "--invite-file", cluster.GetInviteFile(), "--peer", cluster.ListNodes()[0].Address,
 				"--start-at", startTime, "--warmup", "0s", "--duration", "1s", "--rate", "30", "--linger", "5s", "--record", path, "--json")
 		})
 	}
@@ -82,6 +82,9 @@ func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 	merged := decodeSuccess[bench.Report](t, runCeres(t, "", "bench", "--merge", "--json", paths[0], paths[1]))
 	if merged.JobCount != expectedJobCount || merged.NodeCount != 4 {
 		t.Errorf("merged %d jobs on %d nodes; expected %d on 4", merged.JobCount, merged.NodeCount, expectedJobCount)
+	}
+	if merged.Attached == nil || merged.Attached.JobCount == merged.JobCount {
+		t.Errorf("of %d jobs, those of attached devices are %+v; expected some, but not all", merged.JobCount, merged.Attached)
 	}
 	// The mesh was never cut, so the checker must object to a claim that it was.
 	if result := runCeres(t, "", "bench", "--merge", paths[0], paths[1], "--cut", "1ms-1h", "--minority-recording", paths[1]); result.exitCode != 1 {
@@ -92,12 +95,15 @@ func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 func TestChaosScenariosPass(t *testing.T) {
 	t.Parallel()
 	requireLinux(t)
-	for scenario, duration := range map[string]string{"partition-70-30": "12s", "kill-all": "1s", "submitter-death": "1s"} {
+	for scenario, flags := range map[string][]string{
+		"partition-70-30": {"--duration", "12s"}, "kill-all": {"--duration", "1s"}, "submitter-death": {"--duration", "1s"},
+		"partition-60-40": {"--duration", "12s", "--attached-share", "0.5"},
+	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
-			result := runCeres(t, "", "chaos", scenario, "--nodes", "10", "--rate", "20", "--duration", duration, "--seed", "1", "--json")
+			result := runCeres(t, "", append([]string{"chaos", scenario, "--nodes", "10", "--rate", "20", "--seed", "1", "--json"}, flags...)...)
 			report := decodeSuccess[chaos.Report](t, result).Verdict.History
-			if scenario == "partition-70-30" && report.MinorityOperationCount == 0 {
+			if strings.HasPrefix(scenario, "partition") && report.MinorityOperationCount == 0 {
 				t.Errorf("the minority received no request: %s", result.stdout)
 			}
 		})

@@ -11,6 +11,7 @@ import (
 type localMeshFlags struct {
 	DataDir       string   `group:"Local mesh" placeholder:"DIR" help:"Parent of the nodes' temporary data directories, such as /dev/shm. Default: the temporary directory."`
 	LogDir        string   `group:"Local mesh" placeholder:"DIR" help:"Keep the nodes' logs in DIR. By default they are kept only after a failure."`
+	AttachedShare float64  `group:"Local mesh" placeholder:"SHARE" help:"Share of the nodes, from 0 to below 1, that are attached devices. The others are members."`
 	GroupSize     int      `group:"Local mesh" placeholder:"N" help:"Devices that store each job. Default: 7."`
 	Workers       int      `group:"Local mesh" placeholder:"N" help:"Jobs that each node runs at once. Default: its share of the cores."`
 	EmulateLink   string   `group:"Local mesh" placeholder:"SPEC" help:"Link of every node: 'field', 'none', or a value of 'ceres node --emulate-link'."`
@@ -25,7 +26,7 @@ type localMeshFlags struct {
 // buildConfig uses defaultLink unless --emulate-link is given.
 func (f *localMeshFlags) buildConfig(nodeCount int, defaultLink string) harness.Config {
 	config := harness.Config{
-		NodeCount: nodeCount, ParentDirectory: f.DataDir, LogDirectory: f.LogDir, GroupSize: f.GroupSize, Workers: f.Workers,
+		NodeCount: nodeCount, AttachedShare: f.AttachedShare, ParentDirectory: f.DataDir, LogDirectory: f.LogDir, GroupSize: f.GroupSize, Workers: f.Workers,
 		Link: f.EmulateLink, NodeArguments: f.NodeFlag, NodeEnvironment: f.NodeEnv, Seed: f.Seed, HasStableDevices: f.Stable,
 		History: harness.History{OutcomesPerNode: f.History, ShardCount: f.HistoryShards},
 	}

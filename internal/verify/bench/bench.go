@@ -70,6 +70,7 @@ func Run(ctx context.Context, config *Config) (*Report, error) {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, cluster.Close(err)
 	}
+	cluster.ShuffleEndpoints()
 	r.cluster, r.endpoints, r.recording.ReadyTime = cluster, cluster.GetEndpoints(), time.Since(launchTime)
 	fmt.Fprintf(config.Progress, "all ready after %.1f s\n", r.recording.ReadyTime.Seconds())
 	report, err := r.measure(ctx)
@@ -114,6 +115,7 @@ func (r *runner) measure(ctx context.Context) (*Report, error) {
 		readBackTimeout = min(readBackTimeout, lingerEnd-r.driver.Recorder.Now())
 	}
 	r.recordVictims()
+	r.recordRoles()
 	if !r.hasNoSurvivor() {
 		r.recording.ReadBack = r.driver.ReadBack(ctx, sampleSize, readBackTimeout)
 	}
@@ -244,7 +246,7 @@ func (r *runner) sleepUntil(ctx context.Context, wakeTime time.Duration) error {
 func (r *runner) sampleBacklog(ctx context.Context, endTime time.Duration) {
 	for next := r.config.Warmup + backlogInterval; r.cluster != nil && next < endTime && r.sleepUntil(ctx, next) == nil; next += backlogInterval {
 		recordCount := 0
-		for _, status := range harness.CollectStatuses(ctx, r.cluster.ListRunningNodes()) {
+		for _, status := range harness.CollectStatuses(ctx, r.cluster.ListRunningMembers()) {
 			recordCount += status.PendingRecords
 		}
 		r.recording.Backlog = append(r.recording.Backlog, recordCount)
@@ -271,6 +273,18 @@ func (r *runner) takeSnapshot(ctx context.Context, sampleTime time.Duration) sna
 	taken.usage = r.measureUsage(ctx)
 	taken.time = (start + r.driver.Recorder.Now()) / 2
 	return taken
+}
+
+// recordRoles flags the jobs that were first sent to an attached device.
+func (r *runner) recordRoles() {
+	if r.cluster == nil {
+		return
+	}
+	nodes := r.cluster.ListNodes()
+	for index := range r.recording.Samples {
+		sample := &r.recording.Samples[index]
+		sample.IsOnAttached = sample.Node >= 0 && nodes[sample.Node].IsAttached
+	}
 }
 
 // countLocalExecutions counts the jobs whose worker is at the submitter's site.

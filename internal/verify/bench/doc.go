@@ -24,6 +24,7 @@
 //   - profile: Where the time goes; see [Profile]. Its phases add "client", the time that no node has
 //     reported, and "failover", which is that time for a job that another node has answered.
 //   - missed: refused + timed_out + not_sent.
+//   - attached: With --attached-share: the latency and misses of the jobs sent to attached devices.
 //   - miss_examples: The first node, the times and the last error of up to 20 jobs without an outcome.
 //   - violations, verdict: Broken promises and invalid answers in the whole run; the checker's report.
 //   - executions_per_job: Sandbox runs per saved job, killed nodes included.

@@ -15,7 +15,7 @@ import (
 // Fault is a single fault during the measurement.
 type Fault string
 
-// FaultKill and FaultPause hit one node that receives no requests. The others kill the local nodes that they name.
+// FaultKill and FaultPause hit one member that receives no requests. The others kill the local nodes that they name.
 const (
 	FaultNone   Fault = "none"
 	FaultKill   Fault = "kill"
@@ -35,7 +35,7 @@ func (f Fault) HitsIdleNode() bool { return f == FaultKill || f == FaultPause }
 func (r *runner) prepareFault(ctx context.Context) func() error {
 	config := r.config
 	if config.Fault.HitsIdleNode() {
-		r.victims = r.cluster.PickNodes(1)
+		r.victims = []*harness.Node{r.cluster.PickMember()}
 		r.endpoints.Remove(r.victims[0].GetEndpoint())
 	}
 	return func() error {
@@ -57,7 +57,7 @@ func (r *runner) findVictims(ctx context.Context) []*harness.Node {
 	nodes := r.cluster.ListRunningNodes()
 	switch r.config.Fault {
 	case FaultLeader:
-		statuses := harness.CollectStatuses(ctx, nodes)
+		statuses := harness.CollectStatuses(ctx, harness.FilterMembers(nodes))
 		maps.DeleteFunc(statuses, func(_ *harness.Node, status *client.Status) bool { return !status.Leader })
 		return slices.Collect(maps.Keys(statuses))
 	case FaultPoller:

@@ -55,6 +55,8 @@ type Report struct {
 	NotSentCount   int `json:"not_sent"`
 	ViolationCount int `json:"violations"`
 	KillCount      int `json:"churn_kills"`
+	// Attached covers the jobs that were first sent to an attached device, if there are any.
+	Attached *load.Latency `json:"attached,omitempty"`
 	// MissExamples describes the first misses, photos included.
 	MissExamples []string `json:"miss_examples,omitempty"`
 
@@ -133,6 +135,9 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 			report.Timeline[(sample.End-start)/time.Second].OutcomeCount++
 		}
 	}
+	if attached := samples.Filter(func(sample *load.Sample) bool { return sample.IsOnAttached }); len(attached) > 0 {
+		report.Attached = new(attached.Summarize(r.Timeout))
+	}
 	if r.Burst.Rate > 0 {
 		report.Burst = samples.SummarizeBurst(r.Burst, r.Timeout)
 	}
@@ -185,6 +190,9 @@ func (r *Report) String() string {
 		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
 	fmt.Fprintf(&text, "mean job   %s\nslowest 1%% %s\n", client.FormatPhases(r.Phases), client.FormatPhases(r.SlowestPhases))
 	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
+	if a := r.Attached; a != nil {
+		fmt.Fprintf(&text, "attached   %d of the jobs, %d missed; p50 %.1f ms, p99 %.1f ms\n", a.JobCount, a.MissedCount, a.P50Millis, a.P99Millis)
+	}
 	if r.Fault != nil {
 		fmt.Fprintf(&text, "fault      %v\n", r.Fault)
 	}

@@ -16,7 +16,7 @@ import (
 	"cepheid.example/ceres/internal/verify/load"
 )
 
-// MinNodeCount is the smallest mesh in which a scenario can lose two nodes and keep a majority.
+// MinNodeCount is the smallest mesh in which a scenario can lose two members and keep a majority.
 const MinNodeCount = 5
 
 // Config selects the size of a run. A zero Rate or Duration means the scenario's default.
@@ -34,8 +34,8 @@ type Config struct {
 // completed, every promise held and every saved job was read back. The report is nil
 // if the cluster did not start or ctx ended.
 func Run(ctx context.Context, scenario *Scenario, config Config) (*Report, error) {
-	if config.Cluster.NodeCount < MinNodeCount {
-		return nil, fmt.Errorf("node count is %d; the scenarios need at least %d", config.Cluster.NodeCount, MinNodeCount)
+	if memberCount := config.Cluster.CountMembers(); memberCount < MinNodeCount {
+		return nil, fmt.Errorf("member count is %d; the scenarios need at least %d", memberCount, MinNodeCount)
 	}
 	config.Rate, config.Duration = cmp.Or(config.Rate, scenario.DefaultRate), cmp.Or(config.Duration, scenario.DefaultDuration)
 	clusterConfig := config.Cluster
@@ -53,6 +53,7 @@ func Run(ctx context.Context, scenario *Scenario, config Config) (*Report, error
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, cluster.Close(err)
 	}
+	cluster.ShuffleEndpoints()
 	r := &run{Config: config, cluster: cluster, driver: driver}
 	r.report = Report{Scenario: scenario.Name, NodeCount: config.Cluster.NodeCount, Seed: config.Cluster.Seed}
 	r.history.HasFaults = !scenario.isFaultFree

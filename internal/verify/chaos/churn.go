@@ -50,7 +50,7 @@ func (r *run) replaceNodes(ctx context.Context, victims []*harness.Node) error {
 			return err
 		}
 	}
-	replacements, err := r.cluster.CreateNodes(len(victims))
+	replacements, err := r.cluster.CreateReplacements(victims)
 	if err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func runLeaderDeath(ctx context.Context, r *run) error {
 
 func (r *run) killLeader(ctx context.Context) (*harness.Node, error) {
 	for deadline := r.now() + history.CommitTimeout; r.now() < deadline; {
-		for node, status := range harness.CollectStatuses(ctx, r.cluster.ListRunningNodes()) {
+		for node, status := range harness.CollectStatuses(ctx, r.cluster.ListRunningMembers()) {
 			if status.Leader {
 				node.Kill()
 				r.log("killed the leader of epoch %d, %v", status.Epoch, node)

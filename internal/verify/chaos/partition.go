@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,8 +36,8 @@ type partitionScenario struct {
 }
 
 func (s partitionScenario) execute(ctx context.Context, r *run) error {
-	if s.minorityShare == 0.5 && r.Cluster.NodeCount%2 != 0 {
-		return fmt.Errorf("node count is %d; an even split needs an even count", r.Cluster.NodeCount)
+	if memberCount := r.Cluster.CountMembers(); s.minorityShare == 0.5 && memberCount%2 != 0 {
+		return fmt.Errorf("member count is %d; an even split needs an even count", memberCount)
 	}
 	for _, direction := range s.directions {
 		if err := r.holdPartition(ctx, s.minorityShare, direction); err != nil {
@@ -46,10 +47,10 @@ func (s partitionScenario) execute(ctx context.Context, r *run) error {
 	return r.requireProgress(ctx)
 }
 
-// planPartition reserves addresses for twice the devices that churn adds during the scenario.
+// planPartition cuts off the same share of both roles, which separates attached devices from their proxies. It reserves addresses for twice the devices that churn adds during the scenario.
 func (r *run) planPartition(minorityShare float64, direction harness.Direction) (*harness.Partition, []*harness.Node) {
 	nodeCount := float64(r.Cluster.NodeCount)
-	minority := r.cluster.PickNodes(int(minorityShare * nodeCount))
+	minority := r.cluster.PickShare(minorityShare)
 	spareCount := 16 + int(2*harness.FieldChurnRate*nodeCount*r.Duration.Minutes())
 	return r.cluster.PlanPartition(minority, direction, spareCount), minority
 }
@@ -62,7 +63,7 @@ func (r *run) holdPartition(ctx context.Context, minorityShare float64, directio
 	}
 	partition, minority := r.planPartition(minorityShare, direction)
 	minorityIndexes, majorityIndexes := partition.ListIndexes()
-	isEvenSplit := 2*len(minority) == r.Cluster.NodeCount
+	isEvenSplit := 2*len(harness.FilterMembers(slices.Clone(minority))) == r.Cluster.CountMembers()
 	if isEvenSplit {
 		minorityIndexes = append(minorityIndexes, majorityIndexes...)
 	}
@@ -87,7 +88,7 @@ func (r *run) holdPartition(ctx context.Context, minorityShare float64, directio
 	if err := errors.Join(harness.Sleep(ctx, r.Duration), stopChurn()); err != nil {
 		return err
 	}
-	blockedShardCount := countBlockedShards(ctx, partition.FilterMajority(r.cluster.ListRunningNodes()))
+	blockedShardCount := countBlockedShards(ctx, partition.FilterMajority(r.cluster.ListRunningMembers()))
 	cutEnd := r.now()
 	r.history.Partitions = append(r.history.Partitions, history.Partition{
 		Interval: history.Interval{Start: cutStart, End: cutEnd}, Minority: minorityIndexes, IsOneWay: direction != harness.DropBothWays,
@@ -132,8 +133,8 @@ func countBlockedShards(ctx context.Context, nodes []*harness.Node) int {
 func (r *run) measureHealing(ctx context.Context) error {
 	r.log("healed the network")
 	healTime := r.now()
-	err := r.cluster.WaitForStatuses(ctx, harness.ReadyTimeout, func(_ *harness.Node, status *client.Status) bool {
-		return status.Member && status.HasMajority && status.BlockedShards == 0
+	err := r.cluster.WaitForStatuses(ctx, harness.ReadyTimeout, func(node *harness.Node, status *client.Status) bool {
+		return (status.Member || node.IsAttached) && status.HasMajority && status.BlockedShards == 0
 	})
 	if err != nil {
 		return fmt.Errorf("wait for all shards to be unblocked: %w", err)

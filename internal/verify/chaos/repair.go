@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,9 +19,9 @@ func runRepair(ctx context.Context, r *run) error {
 	return r.runUnderTraffic(ctx, func() error {
 		var repairTimes, restartTimes, transferRatios []float64
 		for range repairRoundCount {
-			victim, _, err := r.pickNode()
-			if err != nil {
-				return err
+			victim := r.cluster.PickMember()
+			if victim == nil {
+				return errors.New("no member is running")
 			}
 			victim.Kill()
 			killTime := r.now()
@@ -48,7 +49,7 @@ func runRepair(ctx context.Context, r *run) error {
 		r.report.addFigureWithMaximum("longest time from a restart until ready, s", slices.Max(restartTimes), "T12", 5)
 		r.report.addFigureWithMaximum("largest ratio of repair bytes received to bytes missed", slices.Max(transferRatios), "T11", 1.5)
 
-		newcomers, err := r.cluster.CreateNodes(1)
+		newcomers, err := r.cluster.CreateReplacements(r.cluster.ListRunningMembers()[:1])
 		if err != nil {
 			return err
 		}

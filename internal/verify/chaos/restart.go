@@ -61,7 +61,7 @@ func runDiskFaults(ctx context.Context, r *run) error {
 }
 
 func (r *run) injectDiskFault(ctx context.Context, fault diskFault) error {
-	victims := r.cluster.PickNodes(max(int(diskFaultShare*float64(r.Cluster.NodeCount)), 1))
+	victims := r.cluster.PickShare(diskFaultShare)
 	harness.KillNodes(victims)
 	if err := r.prepareAndStart(ctx, victims, (*harness.Node).BackUpDisk); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (r *run) prepareAndStart(ctx context.Context, nodes []*harness.Node, prepar
 // restartWithClones leaves the clones running. The view can reach the number of
 // running nodes only if each becomes a device of its own.
 func restartWithClones(ctx context.Context, r *run, originals []*harness.Node) error {
-	clones, err := r.cluster.CreateNodes(len(originals))
+	clones, err := r.cluster.CreateReplacements(originals)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ type Churn struct {
 	StableLifetimeFactor float64
 }
 
-// RunChurn kills a node and starts another at a constant interval until ctx ends, and
+// RunChurn kills a node and starts another with its role at a constant interval until ctx ends, and
 // returns the number of kills. Starts in progress finish first, so that it leaves as
 // many nodes running as it found.
 func (c *Cluster) RunChurn(ctx context.Context, churn Churn) (int, error) {
@@ -55,12 +55,12 @@ func (c *Cluster) RunChurn(ctx context.Context, churn Churn) (int, error) {
 		victim.Kill()
 		killCount++
 		var replacement *Node
-		if len(stored) > 0 && c.drawFraction() < churn.ReturnShare {
-			index := int(c.drawFraction() * float64(len(stored)))
-			replacement = stored[index]
-			stored = slices.Delete(stored, index, index+1)
+		candidates := slices.DeleteFunc(slices.Clone(stored), func(node *Node) bool { return node.IsAttached != victim.IsAttached })
+		if len(candidates) > 0 && c.drawFraction() < churn.ReturnShare {
+			replacement = candidates[int(c.drawFraction()*float64(len(candidates)))]
+			stored = slices.DeleteFunc(stored, func(node *Node) bool { return node == replacement })
 		} else {
-			created, err := c.CreateNodes(1)
+			created, err := c.CreateReplacements([]*Node{victim})
 			if err != nil {
 				return killCount, errors.Join(err, starts.Wait())
 			}

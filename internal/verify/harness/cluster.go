@@ -31,6 +31,8 @@ type Config struct {
 	NodeCount int
 	// InitialNodeCount, unless it is 0, is how many of them Start starts.
 	InitialNodeCount int
+	// AttachedShare of the nodes, below 1, are attached devices.
+	AttachedShare float64
 	// Executable is the ceres binary. The default is the running one.
 	Executable string
 	// ParentDirectory receives the cluster's directory. The default is os.TempDir().
@@ -106,6 +108,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, fmt.Errorf("history has %d outcomes per node in %d shards; expected at least 0, in at most %d", history.OutcomesPerNode, history.ShardCount, model.ShardCount)
 	} else if history.OutcomesPerNode > 0 && config.InviteFile != "" {
 		return nil, errors.New("history can be preloaded only into a new mesh")
+	}
+	if isValid := config.AttachedShare >= 0 && config.AttachedShare < 1; !isValid {
+		return nil, fmt.Errorf("attached share is %v; expected at least 0 and below 1", config.AttachedShare)
 	}
 	addresses, err := makeAddressPlan(&config)
 	if err != nil {
@@ -209,6 +214,10 @@ func (c *Cluster) GetEndpoints() *EndpointSet { return &c.endpoints }
 
 // CreateNodes adds count nodes with empty disks, without starting them.
 func (c *Cluster) CreateNodes(count int) ([]*Node, error) {
+	return c.createNodes(count, func(_, index int) bool { return c.isAttachedIndex(index) })
+}
+
+func (c *Cluster) createNodes(count int, isAttached func(offset, index int) bool) ([]*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	firstIndex := len(c.nodes)
@@ -220,6 +229,7 @@ func (c *Cluster) CreateNodes(count int) ([]*Node, error) {
 		c.nodes = append(c.nodes, &Node{
 			Index:         index,
 			Site:          c.addresses.getSite(index),
+			IsAttached:    isAttached(index-firstIndex, index),
 			Address:       c.addresses.getMeshAddress(index),
 			DataDirectory: filepath.Join(c.directory, "data", name),
 			LogPath:       filepath.Join(c.getLogDirectory(), name+".log"),

@@ -12,6 +12,8 @@
 //   - Addresses: On Linux each node has its own address in 127.0.0.0/8; elsewhere all use 127.0.0.1.
 //   - Cores: GOMAXPROCS and --workers are the node's share of the cores, rounded up. --node-env and
 //     --node-flag override them.
+//   - Roles: --attached-share attaches that share of each site's nodes, but never its first. Churn replaces
+//     a node with one of the same role, and a partition takes the same share of both.
 //   - Links: --emulate-link field is delay=25ms,jitter=5ms,loss=1%,rate=20mbit on every node.
 //   - Partitions: Each node drops what it would send to the other side. The filters already name the
 //     nodes that churn will start.

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -76,4 +77,24 @@ func FuzzReadEndpoints(f *testing.F) {
 			t.Errorf("%q gave %d endpoints", text, len(set.List()))
 		}
 	})
+}
+
+func TestEachSiteHasItsShareOfMembers(t *testing.T) {
+	cluster := &Cluster{config: Config{NodeCount: 100, AttachedShare: 0.8}, addresses: addressPlan{siteCount: 5}, random: rand.New(rand.NewPCG(1, 0))}
+	nodes, _ := cluster.CreateNodes(100)
+	memberCounts := make([]int, 5)
+	for _, node := range nodes {
+		node.process.Store(&process{})
+		if !node.IsAttached {
+			memberCounts[node.Site]++
+		}
+	}
+	if !slices.Equal(memberCounts, []int{4, 4, 4, 4, 4}) || nodes[0].IsAttached || cluster.config.CountMembers() != 20 {
+		t.Errorf("the sites have %v members; expected 4 each, the founder among them", memberCounts)
+	}
+	victims := cluster.PickShare(0.4)
+	replacements, _ := cluster.CreateReplacements(victims)
+	if len(victims) != 40 || len(FilterMembers(victims)) != 8 || len(FilterMembers(replacements)) != 8 {
+		t.Errorf("picked %d nodes; expected 40, of which 8 are members, and replacements with the same roles", len(victims))
+	}
 }

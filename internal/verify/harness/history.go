@@ -38,7 +38,7 @@ const (
 
 // History describes the committed jobs that a cluster holds from its start.
 type History struct {
-	// OutcomesPerNode is the mean number that each initial node stores.
+	// OutcomesPerNode is the mean number that each initial member stores.
 	OutcomesPerNode int
 	// ShardCount, unless it is 0, puts all of them in that many shards. A small mesh
 	// then has the shard size of a large one.
@@ -82,12 +82,12 @@ func listHistoryJobs(jobCount, shardCount int) [][]uint32 {
 	return numbers
 }
 
-// preloadHistory stops the nodes, writes each job to the stores of its group, and restarts them.
+// preloadHistory stops the members, writes each job to the stores of its group, and restarts them.
 func (c *Cluster) preloadHistory(ctx context.Context) error {
 	if err := c.WaitUntilReplicated(ctx); err != nil {
 		return err
 	}
-	nodes, history := c.ListRunningNodes(), c.config.History
+	nodes, history := c.ListRunningMembers(), c.config.History
 	KillNodes(nodes)
 	devices := map[*Node]model.DeviceID{}
 	for _, stopped := range nodes {

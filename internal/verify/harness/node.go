@@ -201,7 +201,12 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	if link != "" {
 		arguments = append(arguments, "--emulate-link", strings.TrimPrefix(link, ","))
 	}
-	for _, address := range slices.Concat(c.config.Peers, c.pickContacts(node)) {
+	contacts := c.pickContacts(node)
+	// The attached devices of all machines would otherwise start with the same member as their proxy.
+	if !node.IsAttached || len(contacts) == 0 {
+		contacts = slices.Concat(c.config.Peers, contacts)
+	}
+	for _, address := range contacts {
 		arguments = append(arguments, "--peer", address)
 	}
 	if node.IsAttached {
@@ -224,6 +229,9 @@ func (c *Cluster) pickContacts(node *Node) []string {
 	candidates, count := c.PickNodes(MaxNodeCount), contactCount
 	if c.config.HasSingleContact {
 		candidates, count = c.ListRunningNodes(), 1
+	} else if node.IsAttached { // Discovery would find the members of its site.
+		candidates = append(slices.DeleteFunc(slices.Clone(candidates), func(other *Node) bool { return other.Site != node.Site }),
+			slices.DeleteFunc(candidates, func(other *Node) bool { return other.Site == node.Site })...)
 	}
 	for _, other := range candidates {
 		process := other.process.Load()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -95,10 +94,10 @@ func (c *Cluster) WaitForStatuses(ctx context.Context, timeout time.Duration, co
 
 // WaitUntilReady waits until every running node is ready, has a majority and has no
 // blocked shard. Unless the cluster joined another mesh, the view must also have
-// exactly as many members as there are running nodes.
+// exactly as many members as are running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	runningCount := len(c.ListRunningNodes())
-	memberCount := len(slices.DeleteFunc(c.ListRunningNodes(), func(node *Node) bool { return node.IsAttached }))
+	memberCount := len(c.ListRunningMembers())
 	err := c.WaitForStatuses(ctx, c.GetReadyTimeout(), func(node *Node, status *client.Status) bool {
 		process := node.process.Load()
 		return process != nil && process.isReady.Load() && status.Ready && status.HasMajority && status.BlockedShards == 0 &&

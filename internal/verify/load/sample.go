@@ -37,6 +37,8 @@ type Sample struct {
 	IsPhoto    bool
 	// IsOnVictim is set afterwards if an injected fault has hit Node.
 	IsOnVictim bool
+	// IsOnAttached is set afterwards if Node is an attached device.
+	IsOnAttached bool
 	// SavedAt is the time of the first answer that showed the job saved or committed, or 0.
 	SavedAt time.Duration
 	// Phases is what AnsweringNode has reported.
