@@ -1,5 +1,7 @@
 package supply
 
+import "slices"
+
 // Digest stands for a set of rows. It is linear: the digest of two sets is the sum of theirs, and that of
 // a sheet's rows equals that of its totals. So a running log can be compared with the sheets of earlier days.
 type Digest uint64
@@ -19,3 +21,12 @@ func ComputeDigest(key Name, quantity Quantity) Digest {
 
 // Shorten returns the half that depends on all bits of the quantities. A collision only causes or spares a question.
 func (d Digest) Shorten() uint32 { return uint32(d >> 32) }
+
+// InsertRowDigest returns digests, which has the form of Report.RowDigests, with that of one more row.
+func InsertRowDigest(digests []uint32, row Digest) []uint32 {
+	index, isFound := slices.BinarySearch(digests, row.Shorten())
+	if isFound || index == MaxRowDigests || row.Shorten() == 0 {
+		return digests
+	}
+	return slices.Insert(digests[:min(len(digests), MaxRowDigests-1)], index, row.Shorten())
+}

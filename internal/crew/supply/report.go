@@ -15,6 +15,7 @@ const (
 	referencesPrefix = "tally: the references are "
 	earlierPrefix    = "tally: the digest of the rows of earlier days is "
 	partialPrefix    = "tally: the digests of parts of the rows are "
+	rowsPrefix       = "tally: the digests of single rows are "
 	omissionPrefix   = "tally: note: "
 )
 
@@ -23,7 +24,9 @@ const (
 	MaxStderrSize = 4 << 10
 	// MaxReferencesSize bounds the references of a Report, each with a separator.
 	MaxReferencesSize = 1 << 10
-	digestBase        = 36
+	// MaxRowDigests bounds the RowDigests of a Report.
+	MaxRowDigests = 64
+	digestBase    = 36
 )
 
 // Kind is what the title of a sheet's quantities says that they are. It is the first line of stderr, and empty for a neutral title.
@@ -53,7 +56,10 @@ type Report struct {
 	// PartialDigests are the shortened digests of the rows without the first few, and without the last few,
 	// if they are deliveries without dates or References.
 	PartialDigests []uint32
-	Omissions      []Omission
+	// RowDigests are the smallest shortened digests of single such rows, ascending, distinct and not 0.
+	// They may be omitted if no two rows have one site, item and unit, because the totals are then the rows.
+	RowDigests []uint32
+	Omissions  []Omission
 }
 
 // FormatStderr returns at most MaxStderrSize bytes. It replaces the omissions that do not fit with their number.
@@ -73,11 +79,8 @@ func (r Report) FormatStderr() string {
 	if r.EarlierDigest != 0 {
 		addLine(earlierPrefix, strconv.FormatUint(uint64(r.EarlierDigest), digestBase))
 	}
-	var partials []string
-	for _, digest := range r.PartialDigests {
-		partials = append(partials, strconv.FormatUint(uint64(digest), digestBase))
-	}
-	addLine(partialPrefix, strings.Join(partials, " "))
+	addLine(partialPrefix, formatDigests(r.PartialDigests))
+	addLine(rowsPrefix, formatDigests(r.RowDigests))
 	const lastLineSize = 100
 	for index, omission := range r.Omissions {
 		if len(stderr)+len(omission) > MaxStderrSize-lastLineSize {
@@ -87,6 +90,22 @@ func (r Report) FormatStderr() string {
 		addLine(omissionPrefix, string(omission))
 	}
 	return stderr
+}
+
+func formatDigests(digests []uint32) string {
+	fields := make([]string, len(digests))
+	for index, digest := range digests {
+		fields[index] = strconv.FormatUint(uint64(digest), digestBase)
+	}
+	return strings.Join(fields, " ")
+}
+
+func parseDigests(text string) (digests []uint32) {
+	for field := range strings.FieldsSeq(text) {
+		digest, _ := strconv.ParseUint(field, digestBase, 32)
+		digests = append(digests, uint32(digest))
+	}
+	return digests
 }
 
 // ParseReport parses the stderr of a successful run of any version of tally.
@@ -105,10 +124,9 @@ func ParseReport(stderr string) Report {
 			digest, _ := strconv.ParseUint(text, digestBase, 64)
 			report.EarlierDigest = Digest(digest)
 		} else if text, isFound := strings.CutPrefix(line, partialPrefix); isFound {
-			for field := range strings.FieldsSeq(text) {
-				digest, _ := strconv.ParseUint(field, digestBase, 32)
-				report.PartialDigests = append(report.PartialDigests, uint32(digest))
-			}
+			report.PartialDigests = parseDigests(text)
+		} else if text, isFound := strings.CutPrefix(line, rowsPrefix); isFound {
+			report.RowDigests = parseDigests(text)
 		}
 	}
 	return report

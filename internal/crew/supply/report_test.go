@@ -38,3 +38,14 @@ func TestOnlyOtherNumbersTellDeliveriesApart(t *testing.T) {
 		}
 	}
 }
+
+func TestRowDigestsAreTheSmallestDistinctOnes(t *testing.T) {
+	var report Report
+	for index := range 4 * MaxRowDigests {
+		report.RowDigests = InsertRowDigest(report.RowDigests, Digest(index*37%(2*MaxRowDigests))<<32)
+	}
+	parsed := ParseReport(report.FormatStderr()).RowDigests
+	if len(parsed) != MaxRowDigests || parsed[0] != 1 || parsed[MaxRowDigests-1] != MaxRowDigests {
+		t.Errorf("the digests are %v; expected 1 to %d", parsed, MaxRowDigests)
+	}
+}
