@@ -89,9 +89,10 @@ type benchCommand struct {
 	Stream         bool                `group:"Load" help:"Send concurrent jobs through one job stream per node, as the Go client does. Default: one PUT per job."`
 	Adversarial    bool                `group:"Load" help:"Add clients that race inputs under one ID or only read, and read every job back."`
 
-	Nodes    int     `group:"Local mesh" default:"5" help:"Number of node processes."`
-	Sites    int     `group:"Local mesh" placeholder:"N" help:"Spread the nodes over N sites, by default with round trips of 5 ms inside and 80 ms between them."`
-	Backhaul float64 `group:"Local mesh" placeholder:"MBIT" help:"Mbit/s that each of the --sites may send to the others, through one tail-drop queue of 100 ms. Round trips are then 6 and 50 ms, with 1% loss between sites. Needs Linux and iproute2."`
+	Nodes    int               `group:"Local mesh" default:"5" help:"Number of node processes."`
+	Sites    int               `group:"Local mesh" placeholder:"N" help:"Spread the nodes over N sites, by default with round trips of 5 ms inside and 80 ms between them."`
+	Backhaul float64           `group:"Local mesh" placeholder:"MBIT" help:"Mbit/s that each of the --sites may send to the others, through one tail-drop queue of 100 ms. Round trips are then 6 and 50 ms, with 1% loss between sites. Needs Linux and iproute2."`
+	Camps    harness.CampKinds `group:"Local mesh" placeholder:"KIND,..." help:"Networks of the --sites, repeated: routed, satellite, nat, random-nat, forwarded, hotspots, isolated, no-udp, or mixed for all but satellite. Links are those of --backhaul. Needs Linux, iproute2 and nftables."`
 	localMeshFlags
 
 	Churn          float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
@@ -166,6 +167,7 @@ func (c *benchCommand) Validate() error {
 		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && !c.Unequal && c.Sites == 0, "--churn, --unequal, --fault and --sites need a local mesh, not --endpoints-file"},
 		{c.Backhaul == 0 || isValidBackhaul(c.Backhaul), errBackhaulRate.Error()},
 		{c.Backhaul == 0 || c.Sites > 1 && c.InviteFile == "", "--backhaul needs 2 or more --sites, and no --invite-file"},
+		{len(c.Camps) == 0 || c.Sites > 1 && c.Backhaul == 0 && c.InviteFile == "" && c.ListenHost == "", "--camps needs 2 or more --sites, and excludes --backhaul, --invite-file and --listen-host"},
 		{!hasFault || c.Nodes > 1 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, and --fault-at below --duration"},
 		{!c.Fault.HitsIdleNode() || c.Churn == 0, "--fault kill and pause exclude --churn"},
 		{c.Fault != bench.FaultSite || c.Sites > 2 || c.InviteFile != "", "--fault site needs 3 or more --sites, or --invite-file"},
@@ -187,7 +189,7 @@ func (c *benchCommand) Run(ctx context.Context, console *Console) error {
 		report, err := c.produceReport(ctx, console)
 		return errors.Join(err, printRunReport(console, report, c.JSON))
 	}
-	if c.Backhaul > 0 {
+	if c.Backhaul > 0 || len(c.Camps) > 0 {
 		return harness.RunIsolated(ctx, run)
 	}
 	return run()
@@ -241,13 +243,14 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 
 func (c *benchCommand) buildClusterConfig() harness.Config {
 	defaultLink := ""
-	if c.Backhaul > 0 {
+	if c.Backhaul > 0 || len(c.Camps) > 0 {
 		defaultLink = harness.BackhaulLink
 	} else if c.Sites > 1 {
 		defaultLink = siteLink
 	}
 	config := c.buildConfig(c.Nodes, defaultLink)
 	config.BackhaulRate, config.HasUnequalDevices, config.HasPrivateCaches = 1e6*c.Backhaul, c.Unequal, true
+	config.Camps = c.Camps
 	config.SiteCount, config.Host, config.BasePort, config.InviteFile, config.Peers = c.Sites, c.ListenHost, c.BasePort, c.InviteFile, c.Peer
 	return config
 }

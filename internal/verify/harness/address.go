@@ -39,7 +39,7 @@ func makeAddressPlan(config *Config) (addressPlan, error) {
 		basePort:  cmp.Or(config.BasePort, minPort+rand.IntN(maxPort-minPort-MaxNodeCount)),
 		siteCount: max(config.SiteCount, 1),
 	}
-	if plan.siteCount > MaxSiteCount {
+	if plan.siteCount > MaxSiteCount && len(config.Camps) == 0 {
 		return plan, fmt.Errorf("site count is %d; expected at most %d", plan.siteCount, MaxSiteCount)
 	}
 	if plan.siteCount > 1 && plan.host != "" {

@@ -60,7 +60,7 @@ func runNetworkTool(ctx context.Context, input, program string, arguments ...str
 	command.Stdin, command.Stderr = strings.NewReader(input), &stderr
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%s (of iproute2): %w: %s", command, err, bytes.TrimSpace(stderr.Bytes()))
+		return nil, fmt.Errorf("%s (of iproute2 or nftables): %w: %s", command, err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return output, nil
 }

@@ -59,6 +59,8 @@ type Config struct {
 	SiteCount int
 	// BackhaulRate, in bits per second, limits all that one site sends to the others. Unless it is 0, Start must run inside RunIsolated.
 	BackhaulRate float64
+	// Camps, which repeats, puts each site on a network of that kind. Unless it is empty, Start must run inside RunIsolated.
+	Camps []CampKind
 	// HasSingleContact starts the sites one after another, and gives each node only the oldest ready node as its contact.
 	HasSingleContact bool
 	// Host and BasePort replace the loopback addresses: node i listens on Host:BasePort+i.
@@ -81,6 +83,7 @@ type Cluster struct {
 	config    Config
 	directory string
 	addresses addressPlan
+	camps     *campNetwork // nil without Config.Camps
 	endpoints EndpointSet
 	watchers  sync.WaitGroup
 	// historyJobs holds the numbers of the preloaded jobs, by shard.
@@ -122,6 +125,13 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	var camps *campNetwork
+	if len(config.Camps) > 0 {
+		camps, err = createCampNetwork(ctx, config.Camps, addresses.siteCount)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if config.Executable == "" {
 		config.Executable, err = os.Executable()
 		if err != nil {
@@ -132,7 +142,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the cluster's directory: %w", err)
 	}
-	c := &Cluster{config: config, directory: directory, addresses: addresses, random: rand.New(rand.NewPCG(config.Seed, 0))}
+	c := &Cluster{config: config, directory: directory, addresses: addresses, camps: camps, random: rand.New(rand.NewPCG(config.Seed, 0))}
 	if err := c.startInitialNodes(ctx); err != nil {
 		return nil, c.Close(err)
 	}

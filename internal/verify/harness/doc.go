@@ -17,6 +17,8 @@
 //   - Links: --emulate-link field is delay=25ms,jitter=5ms,loss=1%,rate=20mbit on every node.
 //   - Partitions: Each node drops what it would send to the other side. The filters already name the
 //     nodes that churn will start.
+//   - Camps: With --camps every node and every site's router has a network namespace, and nodes run with
+//     discovery and one --peer. Churn kills hotspots' nodes, but not their routing. Drop filters do not apply.
 //   - Disks: Use --data-dir /dev/shm above about 100 nodes, which would otherwise queue on one disk's
 //     syncs. SIGKILL does not lose unsynced writes; the simulator covers that.
 //   - History: --history N stops the new mesh, writes about N outcomes of 300 bytes to each store, and

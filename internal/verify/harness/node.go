@@ -112,7 +112,14 @@ func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	if c.partition != nil && node.Index >= c.partition.reservedCount {
 		return fmt.Errorf("start %v: the drop filters cover only %d nodes", node, c.partition.reservedCount)
 	}
-	process, err := c.spawnProcess(node)
+	var host *namespace
+	var err error
+	if c.camps != nil {
+		if host, err = c.camps.connectNode(ctx, node.Index); err != nil {
+			return fmt.Errorf("connect %v: %w", node, err)
+		}
+	}
+	process, err := c.spawnProcess(node, host)
 	if err != nil {
 		return fmt.Errorf("start %v: %w", node, err)
 	}
@@ -120,7 +127,7 @@ func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	defer cancel()
 	var nodeClient *client.Client
 	err = pollUntil(ctx, func() bool {
-		nodeClient, _ = client.Open(node.DataDirectory, withConnectionPool)
+		nodeClient, _ = client.Open(node.DataDirectory, withConnectionPoolInside(host))
 		return nodeClient != nil || process.lifetime.Err() != nil
 	})
 	if err != nil {
@@ -142,7 +149,7 @@ func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	return nil
 }
 
-func (c *Cluster) spawnProcess(node *Node) (*process, error) {
+func (c *Cluster) spawnProcess(node *Node, host *namespace) (*process, error) {
 	if node.IsRunning() {
 		return nil, errors.New("it is already running")
 	}
@@ -166,7 +173,7 @@ func (c *Cluster) spawnProcess(node *Node) (*process, error) {
 	}
 	command.SysProcAttr = makeProcessAttributes()
 	fmt.Fprintf(log, "%s harness: starting %s\n", time.Now().Format(time.RFC3339Nano), command)
-	if err := command.Start(); err != nil {
+	if err := host.runInside(command.Start); err != nil {
 		return nil, err
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
@@ -181,8 +188,7 @@ func (c *Cluster) spawnProcess(node *Node) (*process, error) {
 
 func (c *Cluster) buildArguments(node *Node) []string {
 	arguments := []string{
-		"node", "--data-dir", node.DataDirectory, "--invite-file", c.GetInviteFile(), "--no-discovery", "--fault-injection",
-		"--listen", node.Address, "--api", net.JoinHostPort(c.addresses.getLoopbackHost(node.Index), "0"),
+		"node", "--data-dir", node.DataDirectory, "--invite-file", c.GetInviteFile(), "--fault-injection",
 		"--workers", strconv.Itoa(c.GetWorkersPerNode()),
 	}
 	if !c.config.HasPrivateCaches || c.config.PrecompilesPrograms && c.isInitialNode(node) {
@@ -195,12 +201,26 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	if c.hasSlowDisk(node) {
 		link += "," + slowDisk
 	}
-	if c.addresses.siteCount > 1 {
+	if c.camps != nil {
+		link += c.camps.getLinkSuffix(node.Site)
+	} else if c.addresses.siteCount > 1 {
 		link += ",local=" + c.addresses.getSiteRange(node.Site)
 	}
 	if link != "" {
 		arguments = append(arguments, "--emulate-link", strings.TrimPrefix(link, ","))
 	}
+	arguments = append(arguments, c.listNetworkArguments(node)...)
+	if node.IsAttached {
+		arguments = append(arguments, "--role", "attached")
+	}
+	return slices.Concat(arguments, c.config.NodeArguments, node.ExtraArguments)
+}
+
+func (c *Cluster) listNetworkArguments(node *Node) []string {
+	if c.camps != nil {
+		return c.camps.listNetworkArguments(node, c.ListRunningNodes())
+	}
+	arguments := []string{"--no-discovery", "--listen", node.Address, "--api", net.JoinHostPort(c.addresses.getLoopbackHost(node.Index), "0")}
 	contacts := c.pickContacts(node)
 	// The attached devices of all machines would otherwise start with the same member as their proxy.
 	if !node.IsAttached || len(contacts) == 0 {
@@ -209,10 +229,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	for _, address := range contacts {
 		arguments = append(arguments, "--peer", address)
 	}
-	if node.IsAttached {
-		arguments = append(arguments, "--role", "attached")
-	}
-	return slices.Concat(arguments, c.config.NodeArguments, node.ExtraArguments)
+	return arguments
 }
 
 func (c *Cluster) isInitialNode(node *Node) bool {
