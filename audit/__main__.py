@@ -15,9 +15,10 @@ from .closures import Drivers
 from .crews import Crews
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
-from .output_faults import OutputFaultInjector
+from .nat import NATTopology
+from .nat_faults import NATFaultInjector
 from .recorder import Recorder
-from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
+from .schedule import DEFAULT_FAULTS, NAT_FAULTS, OTHER_FAULTS, run_faults
 from .topology import Topology, summarize_backhauls
 
 COUNTED_MESSAGES = ("PresencePoll", "SitePoll", "WitnessRequest")
@@ -30,8 +31,8 @@ def read_endpoints(path: Path) -> dict[str, str]:
     return dict(rows)
 
 
-async def generate_load(crews: Crews, drivers: Drivers, rate: float) -> None:
-    await asyncio.gather(crews.recorder.generate_load(rate), crews.generate_load(), drivers.generate_load())
+async def generate_load(crews: Crews, drivers: Drivers, options: argparse.Namespace) -> None:
+    await asyncio.gather(crews.recorder.generate_load(options.rate), crews.generate_load(options.crew_rate), drivers.generate_load())
 
 
 async def record_remote(options: argparse.Namespace) -> None:
@@ -43,7 +44,7 @@ async def record_remote(options: argparse.Namespace) -> None:
     if options.fault_free_duration > 0:
         await recorder.measure_executions(options.rate, options.fault_free_duration)
     print(f"faults may start now, at {get_time():.3f}", file=sys.stderr)
-    load = asyncio.create_task(generate_load(crews, drivers, options.rate))
+    load = asyncio.create_task(generate_load(crews, drivers, options))
     deadline = get_time() + options.duration
     while get_time() < deadline:
         await asyncio.sleep(1)
@@ -56,7 +57,10 @@ async def record_remote(options: argparse.Namespace) -> None:
 
 async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
     recorder = Recorder({}, HistoryWriter(options.output / "history.jsonl"), options.seed)
-    crews, topology = Crews(recorder, options.seed), Topology(options.nodes + options.attached, options.sites, options.site_labels)
+    crews = Crews(recorder, options.seed)
+    topology = (NATTopology if options.nat else Topology)(options.nodes + options.attached, options.sites, options.site_labels)
+    if isinstance(topology, NATTopology):
+        topology.create_network()
     if options.backhaul:
         topology.create_backhauls(options.backhaul * 1e6)
     mesh = Mesh(options.binary.resolve(), topology, data_directory, options.output, recorder, options.attached)
@@ -70,8 +74,8 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await crews.publish_first_versions()
         await drivers.publish_map()
         await recorder.measure_executions(options.rate, options.fault_free_duration)
-        load = asyncio.create_task(generate_load(crews, drivers, options.rate))
-        injector = OutputFaultInjector(mesh, options.seed, options.partition_duration)
+        load = asyncio.create_task(generate_load(crews, drivers, options))
+        injector = NATFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration, options.max_duration)
         load.cancel()
         counts = await recorder.count_sent_messages()
@@ -103,6 +107,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--duration", type=float, default=60, help="seconds of load with faults (default 60)")
     load.add_argument("--fault-free-duration", type=float, default=6, help="seconds of load before that (default 6)")
     load.add_argument("--rate", type=float, default=100, help="new clients a second (default 100)")
+    load.add_argument("--crew-rate", type=float, default=3, help="new clients a second that send sheets or use published files (default 3)")
     load.add_argument("--seed", type=int, default=1)
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
@@ -114,8 +119,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--sites", type=int, default=1, choices=range(1, 49), metavar="1..48", help="sites that are 50 ms apart (default 1)")
     local.add_argument("--site-labels", action="store_true", help="name the sites with --site, and let them share subnets")
     local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")
+    local.add_argument("--nat", action="store_true", help="put all sites but the first behind a NAT, in network namespaces; needs root")
     local.add_argument("--stable-share", type=float, default=0, help="the share of the nodes that become stable after 5 to 10 s (default 0)")
-    local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
+    local.add_argument("--faults", nargs="+", choices=dict.fromkeys(DEFAULT_FAULTS + OTHER_FAULTS + NAT_FAULTS))
     local.add_argument("--max-duration", type=float, default=math.inf, help="seconds after which no further fault starts")
     local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
     local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")
@@ -125,7 +131,12 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check a recorded history")
     check.add_argument("history", type=Path)
     check.add_argument("--faults", type=Path, help="a JSON Lines file of external faults")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "local":
+        options.faults = options.faults or list(NAT_FAULTS if options.nat else DEFAULT_FAULTS)
+        if unsupported := set(options.faults) - set(NAT_FAULTS if options.nat else DEFAULT_FAULTS + OTHER_FAULTS):
+            parser.error(f"the faults {sorted(unsupported)} do not work {'with' if options.nat else 'without'} --nat")
+    return options
 
 
 def main() -> int:

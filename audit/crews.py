@@ -14,7 +14,6 @@ from .recorder import MAX_SUBMIT_ATTEMPTS, READ_BACK_TIMEOUT_S, RETRY_DELAY_S, R
 from .replies import JSONObject, decode_result
 from .transport import send_request
 
-CLIENTS_PER_SECOND = 3
 SHARED_NAMES = ("roads", "floods")
 REPORT_KINDS = ("repeated", "queued", "rival", "rival", "delivery", "correction", "withdrawal")
 SUM_INTERVAL_S = 10
@@ -150,12 +149,12 @@ class Crews:
                 raise RuntimeError(f"PUT /v1/shared/{name} on {access.endpoint} gave {access.status} before any fault")
             self.recorder.shared_inputs.append(self.contents[access.digest])
 
-    async def generate_load(self) -> None:
-        """Start clients until cancelled."""
+    async def generate_load(self, rate: float) -> None:
+        """Start rate clients a second until cancelled."""
         clients: list[Callable[[], Coroutine[None, None, object]]] = [self.report_site, self.publish_file, self.run_job_on_name]
         next_sum_time = get_time()
         while True:
-            await asyncio.sleep(self.generator.expovariate(CLIENTS_PER_SECOND))
+            await asyncio.sleep(self.generator.expovariate(rate))
             if get_time() > next_sum_time:
                 next_sum_time = get_time() + SUM_INTERVAL_S
                 self.recorder.start_client(self.read_sum())

@@ -12,14 +12,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .history import Fault, HealthCheck, get_time
+from .namespaces import enter_namespace_of
 from .recorder import Recorder
 from .replies import JSONObject
-from .topology import Topology
+from .topology import API_PORT, MESH_PORT, Topology
 
 SLOW_DISK = "sync=20ms,sync-jitter=80ms"
 SLOW_DISK_PERCENT = 15
-MESH_PORT = 17420
-API_PORT = 17421
 START_TIMEOUT_S = 60
 START_BATCH_SIZE = 25
 STABLE_AFTER = "5s"
@@ -106,17 +105,17 @@ class Mesh:
     async def start_node(self, node: Node, peer_candidates: list[Node] | None = None) -> None:
         """Start node and wait until its API answers."""
         candidates = [peer for peer in peer_candidates or self.nodes if peer is not node]
+        peer_indexes = [peer.index for peer in random.sample(candidates, min(4, len(candidates)))]
         # At equal priority, 1,000 nodes leave the recorder too little CPU time.
         command = [
             "nice", "-n", "15", str(self.binary), "node",
             f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
-            f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery",
+            f"--api={node.endpoint}", *self.topology.list_network_flags(node.index, peer_indexes),
             *node.list_device_flags(self.topology), f"--compile-cache-dir={self.directory}/compiled",
             *(["--moved"] if node.is_image else []),
-            *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
         ]  # fmt: skip
         node.is_image = False
-        with (self.log_directory / f"node-{node.index}.log").open("ab") as log:
+        with (self.log_directory / f"node-{node.index}.log").open("ab") as log, enter_namespace_of(node.endpoint):
             node.process = process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "1"}, process_group=0)
         deadline = get_time() + START_TIMEOUT_S
         token_path = node.data_directory / "api-token"
@@ -172,8 +171,10 @@ class Mesh:
     async def run_command(self, node: Node, *arguments: str) -> tuple[int, str]:
         """Return the exit code and the output of a ceres command for node."""
         command = [str(self.binary), *arguments, f"--data-dir={node.data_directory}"]
-        result = await asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        return result.returncode, result.stdout
+        with enter_namespace_of(node.endpoint):
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        output, _ = await asyncio.to_thread(process.communicate)
+        return process.returncode, output
 
     async def get_statuses(self, nodes: list[Node]) -> list[JSONObject]:
         return await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in nodes))

@@ -1,4 +1,4 @@
-"""Committed outputs that are lost on every holder."""
+"""Large outputs that are lost on every holder, or that compete for one ID."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,8 @@ from .mesh import Node, pause_processes
 from .recorder import RETRY_DELAY_S
 
 LOST_OUTPUT_SIZES = (40_000, 70_000, 300_000, 1_000_000, 2_000_000)
+RIVAL_COUNT = 3
+HOT_CLIENT_COUNT = 20
 
 
 class OutputFaultInjector(DeviceFaultInjector):
@@ -46,3 +48,17 @@ class OutputFaultInjector(DeviceFaultInjector):
             await asyncio.gather(*(self.resubmit_until_readable(job_id, job, resubmitter) for job_id, job in jobs.items()))
             await asyncio.sleep(PAUSE_DURATION_S)
             await self.cycle_node(resubmitter, "empty-disk", 0)
+
+    async def race_large_outputs(self) -> None:
+        """For each size, submit three inputs under one ID and read it from many clients, and kill the first submitter meanwhile."""
+        async with self.isolate_fault("hot-ids"):
+            for size in LOST_OUTPUT_SIZES:
+                job_id, (first_node,) = self.recorder.create_job_id(), self.choose_nodes(0)
+                jobs = [guest.create_job(self.generator, guest.Mode.ECHO, size) for _ in range(RIVAL_COUNT)]
+                self.recorder.start_client(self.submit_and_poll(job_id, jobs[0], first_node))
+                for index in range(HOT_CLIENT_COUNT):
+                    if index < 2 * RIVAL_COUNT:
+                        self.recorder.start_client(self.recorder.submit_with_retries(job_id, jobs[index % RIVAL_COUNT], self.generator.choice([0, 20])))
+                    self.recorder.start_client(self.recorder.read_job(job_id, 3, operation="output" if index % 5 == 0 else "get"))
+                    await asyncio.sleep(0.05)
+                await self.cycle_node(first_node, "kill", 2)

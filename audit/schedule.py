@@ -6,10 +6,10 @@ import sys
 from collections.abc import Awaitable, Callable
 
 from .history import get_time
-from .output_faults import OutputFaultInjector
+from .nat_faults import NATFaultInjector
 
 CHURN_ONLY_DURATION_S = 12
-Injection = Callable[[OutputFaultInjector], Awaitable[None]]
+Injection = Callable[[NATFaultInjector], Awaitable[None]]
 # These come last, because every earlier report of a fork is then a violation.
 FORK_INJECTIONS: dict[str, Injection] = {
     "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
@@ -55,13 +55,27 @@ OTHER_INJECTIONS: dict[str, Injection] = {
     "shutdown-all": lambda injector: injector.restart_together(1, signal.SIGTERM),
     "turnover": lambda injector: injector.cycle_in_batches(injector.choose_nodes(0.5), "empty-disk"),
     "old-disks": lambda injector: injector.restore_old_disks(),
+    "hot-ids": lambda injector: injector.race_large_outputs(),
 }
+NAT_INJECTIONS: dict[str, Injection] = {
+    "kill-relay": lambda injector: injector.kill_relay(),
+    "pause-relay": lambda injector: injector.pause_relay(),
+    "kill-gateways": lambda injector: injector.kill_gateways(),
+    "restart-relays": lambda injector: injector.restart_relays(),
+    "new-public-address": lambda injector: injector.change_public_hosts(0),
+    "new-public-addresses": lambda injector: injector.change_public_hosts(1),
+    "block-udp": lambda injector: injector.block_udp(),
+    "camp-cut": lambda injector: injector.disconnect_camp(),
+    "roaming": lambda injector: injector.swap_camps(),
+}
+# The others name nodes by their mesh addresses, which a NAT hides.
+NAT_FAULTS = (*NAT_INJECTIONS, "churn", "pause", "kill-leader", "disks", "kill-all", "clones", "lose-outputs", "hot-ids")
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: OutputFaultInjector, names: list[str], duration_s: float, max_duration_s: float) -> None:
+async def run_faults(injector: NATFaultInjector, names: list[str], duration_s: float, max_duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
-    injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
+    injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS | NAT_INJECTIONS
     start = get_time()
     await injector.join_remaining_nodes()
     await injector.create_backups()

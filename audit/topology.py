@@ -10,6 +10,8 @@ FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%"
 SITE_LINK = "delay=3ms,jitter=1ms,remote-delay=25ms,remote-jitter=5ms,remote-loss=1%"
 BACKHAUL_QUEUE_TIME_S = 0.1
 SUBNET_HOST_BITS = 8
+MESH_PORT = 17420
+API_PORT = 17421
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,10 @@ class Topology:
 
     def format_link(self, node_index: int) -> str:
         return f"{SITE_LINK},local={self.get_site_range(self.get_site_index(node_index))}" if self.site_count > 1 else FIELD_LINK
+
+    def list_network_flags(self, node_index: int, peer_indexes: list[int]) -> list[str]:
+        peers = [f"--peer={self.get_host(index)}:{MESH_PORT}" for index in peer_indexes]
+        return [f"--listen={self.get_host(node_index)}:{MESH_PORT}", "--no-discovery", *peers]
 
     def create_backhauls(self, bits_per_second: float) -> None:
         """Pass each site's UDP traffic to the other sites through one tail-drop queue of the loopback interface."""

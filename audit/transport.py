@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field, replace
+
+from .namespaces import NAMESPACES_BY_ENDPOINT, Namespace
 
 
 @dataclass(frozen=True)
@@ -15,10 +18,23 @@ class Response:
     body: bytes = b""
 
 
+async def connect_in_namespace(namespace: Namespace, host: str, port: int) -> socket.socket:
+    with contextlib.ExitStack() as cleanup:
+        with namespace.enter():
+            connection = cleanup.enter_context(socket.socket())
+        connection.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(connection, (host, port))
+        cleanup.pop_all()
+    return connection
+
+
 @contextlib.asynccontextmanager
 async def open_connection(address: str) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
     host, _, port = address.rpartition(":")
-    reader, writer = await asyncio.open_connection(host.strip("[]"), int(port))
+    if address in NAMESPACES_BY_ENDPOINT:
+        reader, writer = await asyncio.open_connection(sock=await connect_in_namespace(NAMESPACES_BY_ENDPOINT[address], host, int(port)))
+    else:
+        reader, writer = await asyncio.open_connection(host.strip("[]"), int(port))
     try:
         yield reader, writer
     finally:
