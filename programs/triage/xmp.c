@@ -73,26 +73,47 @@ static double parse_decimal(struct text *text) {
   return has_digit ? digits / divisor : NOT_A_NUMBER;
 }
 
-// parse_coordinate reads signed degrees, as DJI writes them, or the standard's "DDD,MM.mmK" and "DDD,MM,SSK".
-static double parse_coordinate(struct text text, const char *positive_letter, const char *negative_letter) {
-  bool is_negative = skip_prefix(&text, "-"), has_sign = is_negative || skip_prefix(&text, "+");
-  double degrees = parse_decimal(&text);
-  if (text.next == text.end) return is_negative ? -degrees : degrees;
-  double minutes = skip_prefix(&text, ",") ? parse_decimal(&text) : 0, seconds = skip_prefix(&text, ",") ? parse_decimal(&text) : 0;
-  is_negative = skip_prefix(&text, negative_letter);
-  if (has_sign || (!is_negative && !skip_prefix(&text, positive_letter)) || text.next != text.end) return NOT_A_NUMBER;
-  return (is_negative ? -1 : 1) * add_degree_parts(degrees, minutes, seconds);
+#define LIST(...) ((const char *const[]){__VA_ARGS__, NULL})
+
+// An axis has NULL-terminated lists: of its properties' suffixes, and of each hemisphere's spellings, the letter first.
+struct axis {
+  const char *const *suffixes;
+  const char *reference_suffix;
+  const char *const *positive_names, *const *negative_names;
+};
+
+// read_reference_sign returns the sign that the axis's Ref properties give: 0 without any, and NaN unless all name one hemisphere.
+static double read_reference_sign(struct text packet, const struct axis *axis) {
+  bool can_be_positive = !has_value(packet, axis->reference_suffix, axis->positive_names, false);
+  bool can_be_negative = !has_value(packet, axis->reference_suffix, axis->negative_names, false);
+  return can_be_positive || can_be_negative ? can_be_positive - can_be_negative : NOT_A_NUMBER;
 }
 
-// read_coordinate returns the value that all properties with the NULL-terminated suffixes share.
-static double read_coordinate(struct text packet, const char *const *suffixes, const char *positive_letter, const char *negative_letter, bool *is_present) {
+// parse_coordinate reads decimal degrees, as DJI writes them, or the standard's "DDD,MM.mmK" and "DDD,MM,SSK".
+// A sign or letter must agree with reference_sign, unless that is 0.
+static double parse_coordinate(struct text text, const struct axis *axis, double reference_sign) {
+  double sign = skip_prefix(&text, "-") ? -1 : skip_prefix(&text, "+") ? 1 : 0;
+  double degrees = parse_decimal(&text);
+  if (text.next != text.end) {
+    double minutes = skip_prefix(&text, ",") ? parse_decimal(&text) : 0, seconds = skip_prefix(&text, ",") ? parse_decimal(&text) : 0;
+    if (sign != 0) return NOT_A_NUMBER;
+    sign = skip_prefix(&text, axis->negative_names[0]) ? -1 : skip_prefix(&text, axis->positive_names[0]) ? 1 : 0;
+    if (sign == 0 || text.next != text.end) return NOT_A_NUMBER;
+    degrees = add_degree_parts(degrees, minutes, seconds);
+  }
+  if (reference_sign == 0) return sign < 0 ? -degrees : degrees;
+  return sign == 0 || sign == reference_sign ? reference_sign * degrees : NOT_A_NUMBER;
+}
+
+// read_coordinate returns the value that all properties of axis share.
+static double read_coordinate(struct text packet, const struct axis *axis, bool *is_present) {
   // About 20 m. One writer may round to a hundredth of a minute.
   const double max_difference = 0.0002;
-  double coordinate = NOT_A_NUMBER;
+  double coordinate = NOT_A_NUMBER, reference_sign = read_reference_sign(packet, axis);
   bool is_first = true;
-  for (; *suffixes != NULL; suffixes++) {
+  for (const char *const *suffixes = axis->suffixes; *suffixes != NULL; suffixes++) {
     for (struct text rest = packet, value; find_value(&rest, *suffixes, &value); is_first = false) {
-      double other = parse_coordinate(value, positive_letter, negative_letter);
+      double other = parse_coordinate(value, axis, reference_sign);
       coordinate = is_first ? other : __builtin_fabs(other - coordinate) <= max_difference ? coordinate : NOT_A_NUMBER;
       *is_present = true;
     }
@@ -100,15 +121,15 @@ static double read_coordinate(struct text packet, const char *const *suffixes, c
   return coordinate;
 }
 
-#define LIST(...) ((const char *const[]){__VA_ARGS__, NULL})
-
 struct xmp_position parse_xmp_position(const uint8_t *packet, int size) {
   struct text text = {packet, packet + size};
   struct xmp_position position = {0};
-  position.latitude = read_coordinate(text, LIST(":GpsLatitude", "drone-dji:Latitude", ":GPSLatitude"), "N", "S", &position.is_present);
+  struct axis latitude = {LIST(":GpsLatitude", "drone-dji:Latitude", ":GPSLatitude"), ":GPSLatitudeRef", LIST("N", "North"), LIST("S", "South")};
   // Some of DJI's firmware misspells the longitude.
-  position.longitude =
-      read_coordinate(text, LIST(":GpsLongitude", ":GpsLongtitude", "drone-dji:Longitude", ":GPSLongitude"), "E", "W", &position.is_present);
+  struct axis longitude = {LIST(":GpsLongitude", ":GpsLongtitude", "drone-dji:Longitude", ":GPSLongitude"), ":GPSLongitudeRef", LIST("E", "East"),
+                           LIST("W", "West")};
+  position.latitude = read_coordinate(text, &latitude, &position.is_present);
+  position.longitude = read_coordinate(text, &longitude, &position.is_present);
   position.is_void = has_value(text, ":GpsStatus", LIST("Invalid"), true) || has_value(text, ":GPSStatus", LIST("V"), true);
   position.is_other_datum = has_value(text, ":GPSMapDatum", LIST("WGS-84", "WGS 84", "WGS84", "WGS 1984"), false);
   return position;
