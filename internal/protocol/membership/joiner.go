@@ -142,7 +142,8 @@ func (j *joiner) setAddress(address string) {
 // isEntryCurrent compares the fields of a member that change while its process runs.
 func isEntryCurrent(listed, member *model.Member) bool {
 	return listed.Address == member.Address && listed.Site == member.Site && listed.IsSlow == member.IsSlow &&
-		listed.IsRemote == member.IsRemote && listed.Stability == member.Stability
+		listed.IsRemote == member.IsRemote && listed.Stability == member.Stability &&
+		listed.ShardLimit.IsEqual(member.ShardLimit)
 }
 
 func (j *joiner) isListedCorrectly() bool {

@@ -74,6 +74,8 @@ type Member struct {
 	IsSlow bool
 	// IsRemote means that the member is behind a much slower or longer link than most. Fewer than half of the present members are.
 	IsRemote bool
+	// ShardLimit is nil unless the member lacks the disk space for its share of the shards.
+	ShardLimit *ShardLimit
 	// Stability is the number of departures after which the member is no longer stable, up to MaxStability.
 	Stability uint8
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.

@@ -12,26 +12,29 @@ import (
 const (
 	// maxLoadFactor bounds the expected shards of a stable member, or of one in a small site, as a multiple of the mean.
 	maxLoadFactor = 10
-	// minSiteLoadFactor is the multiple that a member of a small site may hold in any case, so that a small mesh is spread too.
-	minSiteLoadFactor = 2
 	// limitSlack keeps a limit from following each join and departure, because every change moves shards.
 	limitSlack = 1.25
 )
 
-// fleet counts the present members that are not slow.
+// fleet counts the present members that are neither slow nor remote.
 type fleet struct {
 	memberCount, stableCount int
-	siteSizes                map[model.SiteID]int
+	// keptCounts has, for each member of each site, the shards that its ShardLimit keeps, on the scale of model.ShardCount.
+	keptCounts map[model.SiteID][]int
 }
 
 func (v *View) countFleet(change *model.ViewChange) fleet {
-	f, entries := fleet{siteSizes: make(map[model.SiteID]int)}, v.makeEntries(change)
+	f, entries := fleet{keptCounts: make(map[model.SiteID][]int)}, v.makeEntries(change)
 	addMember := func(member *model.Member) {
-		if member == nil || member.IsAbsent() || member.IsSlow {
+		if member == nil || member.IsAbsent() || member.IsSlow || member.IsRemote {
 			return
 		}
+		site, keptCount := member.GetSiteID(), model.ShardCount
+		if member.ShardLimit != nil {
+			keptCount = len(member.ShardLimit.Kept) * model.ShardCount / len(v.groups)
+		}
 		f.memberCount++
-		f.siteSizes[member.GetSiteID()]++
+		f.keptCounts[site] = append(f.keptCounts[site], keptCount)
 		if member.IsStable() {
 			f.stableCount++
 		}
@@ -47,13 +50,18 @@ func (v *View) countFleet(change *model.ViewChange) fleet {
 	return f
 }
 
-// canFillGroups reports whether groups can have at most siteLimit members per site, while no member holds over maxShare of the shards.
+// canFillGroups reports whether groups with at most siteLimit members per site can be as full
+// as without that limit, while no member holds over maxShare of the shards.
 func (f *fleet) canFillGroups(groupSize, siteLimit int, maxShare float64) bool {
-	maxShardCount, replicaCount := int(min(1, maxShare)*model.ShardCount), 0
-	for _, size := range f.siteSizes {
-		replicaCount += min(siteLimit*model.ShardCount, size*maxShardCount)
+	maxShardCount, limitedCount, unlimitedCount := int(min(1, maxShare)*model.ShardCount), 0, 0
+	for _, keptCounts := range f.keptCounts {
+		siteCount := 0
+		for _, keptCount := range keptCounts {
+			siteCount += min(keptCount, maxShardCount)
+		}
+		limitedCount, unlimitedCount = limitedCount+min(siteLimit*model.ShardCount, siteCount), unlimitedCount+siteCount
 	}
-	return replicaCount >= groupSize*model.ShardCount
+	return limitedCount >= min(groupSize*model.ShardCount, unlimitedCount)
 }
 
 // chooseMaxSiteMembers lowers current to a minority of a group if the sites can carry that.
@@ -70,15 +78,15 @@ func (f *fleet) chooseMaxSiteMembers(current, groupSize int, maxShare float64) i
 }
 
 // ChoosePlacementLimits returns the limits for the view that change leads to. No member is
-// expected to hold more than maxShare of the shards for being stable, or for its site unless the mesh is small.
+// expected to hold more than maxShare of the shards for being stable.
 func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64) model.PlacementLimits {
 	f, limits := v.countFleet(change), v.Parameters.PlacementLimits
 	if f.memberCount <= v.GroupSize {
-		return model.PlacementLimits{}
+		return model.PlacementLimits{HasTiers: true}
 	}
-	meanShare := float64(v.GroupSize) / float64(f.memberCount)
-	maxShare = min(maxShare, maxLoadFactor*meanShare)
-	limits.MaxSiteMembers = uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, max(maxShare, minSiteLoadFactor*meanShare)))
+	maxSiteShare := maxLoadFactor * float64(v.GroupSize) / float64(f.memberCount)
+	limits.HasTiers, limits.MaxSiteMembers = true, uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, maxSiteShare))
+	maxShare = min(maxShare, maxSiteShare)
 	// A lost or cut-off part of the mesh raises maxShare. Following that would move shards just when repair has most to do.
 	maxCount := min(1, maxShare) * model.ShardCount
 	if count := float64(limits.StableShardCount); f.stableCount > 0 && (count > maxCount*limitSlack || count < maxCount/2) {

@@ -54,6 +54,7 @@ func TestGroupsSpreadOverSitesThatCanCarryThem(t *testing.T) {
 		"eight sites":                        {slices.Repeat([]int{125}, 8), 0, 3, 55},
 		"three sites":                        {[]int{100, 100, 100}, 0, 3, 135},
 		"three small sites":                  {[]int{3, 3, 3}, 0, 3, model.ShardCount},
+		"a camp and two vehicles":            {[]int{40, 2, 2}, 0, 3, model.ShardCount},
 		"one large and two small sites":      {[]int{250, 20, 20}, 0, 3, 490},
 		"two large sites and a small one":    {[]int{250, 250, 20}, 0, 3, 300},
 		"stable members in one site":         {[]int{100, 100, 100}, 100, 3, 170},
@@ -100,5 +101,60 @@ func TestLossOfASiteMovesNoOtherReplica(t *testing.T) {
 				t.Fatalf("%d sites: %d members of other sites have left shard %d; expected none", siteCount, len(moved), shard)
 			}
 		}
+	}
+}
+
+// changeSite returns the successor of view in which changeMember has been applied to the members of site.
+func changeSite(view *View, site uint32, changeMember func(*model.Member)) *View {
+	change := &model.ViewChange{}
+	for _, listed := range view.Members {
+		if member := *listed; member.Site == site {
+			changeMember(&member)
+			change.Admitted = append(change.Admitted, &member)
+		}
+	}
+	return applyWithLimits(view, change)
+}
+
+func countSiteReplicas(view *View, site uint32) (count int) {
+	for _, group := range view.groups {
+		for _, member := range group.Members {
+			if member.Site == site {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestLastRankedSiteHoldsOnlyWhatTheOthersCannot(t *testing.T) {
+	setRemote := func(member *model.Member) { member.IsRemote, member.Stability = true, 1 }
+	setFull := func(member *model.Member) { member.ShardLimit = &model.ShardLimit{} }
+	for name, test := range map[string]struct {
+		siteSizes                        []int
+		changeMember                     func(*model.Member)
+		replicasPerShard, maxSiteMembers int
+	}{
+		"remote beside three sites":  {[]int{3, 4, 4, 4}, setRemote, 0, 3},
+		"remote beside two sites":    {[]int{10, 20, 20}, setRemote, 0, 4},
+		"remote beside five members": {[]int{3, 5}, setRemote, 2, 5},
+		"full beside three sites":    {[]int{3, 4, 4, 4}, setFull, 0, 3},
+		"full beside two sites":      {[]int{10, 20, 20}, setFull, 0, 4},
+		"full beside five members":   {[]int{3, 5}, setFull, 0, 5},
+	} {
+		view := changeSite(makeFleet(test.siteSizes, 0), 1, test.changeMember)
+		maxSiteMembers, _, _ := measureGroups(view)
+		if count := countSiteReplicas(view, 1); count != test.replicasPerShard*model.ShardCount || maxSiteMembers != test.maxSiteMembers {
+			t.Errorf("%s: the site has %d replicas, and a group up to %d members per site; expected %d per shard, and %d", name, count, maxSiteMembers, test.replicasPerShard, test.maxSiteMembers)
+		}
+	}
+}
+
+func TestTiersMoveNoShardOfOrdinaryOrSlowMembers(t *testing.T) {
+	view := changeSite(makeFleet([]int{6, 6}, 3), 2, func(member *model.Member) { member.IsSlow = true })
+	parameters := view.Parameters
+	parameters.HasTiers = false
+	if changed := view.ApplyChange(&model.ViewChange{Parameters: parameters}).ChangedShards; len(changed) > 0 {
+		t.Errorf("%d shards depend on HasTiers; expected 0", len(changed))
 	}
 }

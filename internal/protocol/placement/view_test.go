@@ -32,6 +32,9 @@ func selectBySorting(view *View, shard model.Shard) []*model.Member {
 		return scorer.computeWeightedScore(shard)
 	}
 	slices.SortStableFunc(members, func(left, right *model.Member) int { return cmp.Compare(getScore(right), getScore(left)) })
+	if view.Parameters.HasTiers && slices.ContainsFunc(members, func(member *model.Member) bool { return member.ShardLimit.AllowsShard(shard) }) {
+		members = slices.DeleteFunc(members, func(member *model.Member) bool { return !member.ShardLimit.AllowsShard(shard) })
+	}
 	var withinLimit, beyondLimit []*model.Member
 	counts := map[model.SiteID]uint8{}
 	for _, member := range members {
@@ -52,6 +55,22 @@ func omitRanking(group *Group) *Group {
 	return &copied
 }
 
+// drawShardLimit returns nil for half of the members.
+func drawShardLimit(t *rapid.T, shardCount model.Shard) *model.ShardLimit {
+	if rapid.Bool().Draw(t, "hasSpace") {
+		return nil
+	}
+	limit, kept, allowed := &model.ShardLimit{}, rapid.Uint32().Draw(t, "kept"), rapid.Uint32().Draw(t, "allowed")
+	for shard := range shardCount {
+		if (allowed&kept)>>shard&1 != 0 {
+			limit.Kept = append(limit.Kept, shard)
+		} else if allowed>>shard&1 != 0 {
+			limit.Shed = append(limit.Shed, shard)
+		}
+	}
+	return limit
+}
+
 func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 	const shardCount = 32
 	rapid.Check(t, func(t *rapid.T) {
@@ -61,11 +80,20 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 			if rapid.IntRange(0, 3).Draw(t, "newLimits") == 0 {
 				change.Parameters.StableShardCount = rapid.SampledFrom([]uint16{1, 1024, model.ShardCount}).Draw(t, "stableShardCount")
 				change.Parameters.MaxSiteMembers = rapid.Uint8Range(0, 4).Draw(t, "maxSiteMembers")
+				change.Parameters.HasTiers = rapid.IntRange(0, 3).Draw(t, "tiers") > 0
+			}
+			if rapid.IntRange(0, 7).Draw(t, "allDisksLow") == 7 {
+				for _, listed := range view.ListPresentMembers() {
+					member := *listed
+					member.ShardLimit, change.Admitted = drawShardLimit(t, shardCount), append(change.Admitted, &member)
+					member.ShardLimit = cmp.Or(member.ShardLimit, &model.ShardLimit{})
+				}
 			}
 			for _, number := range rapid.SliceOfN(rapid.IntRange(1, 24), 0, 4).Draw(t, "numbers") {
 				member := makeMember(number, model.Incarnation(rapid.IntRange(1, 2).Draw(t, "incarnation")))
 				member.AbsentSince = model.Epoch(rapid.IntRange(0, 5).Draw(t, "absence") / 5)
 				member.IsSlow = rapid.IntRange(0, 3).Draw(t, "slowness") == 3
+				member.IsRemote, member.ShardLimit = rapid.IntRange(0, 3).Draw(t, "remoteness") == 3, drawShardLimit(t, shardCount)
 				member.Stability, member.Site = rapid.Uint8Range(0, 1).Draw(t, "stability"), rapid.Uint32Range(0, 2).Draw(t, "site")
 				if number > 20 {
 					copy(member.Device[:8], makeMember(1, 1).Device[:]) // These tie in every shard.

@@ -21,6 +21,7 @@ func codeMemberFields(c *coder, member *model.Member) {
 	codeStringField(c, 2, &member.Name)
 	codeField(c, 3, &member.MaxFeatureLevel, codeUint)
 	codeField(c, 4, &member.Platform, codeUint)
+	codePointerField(c, 7, &member.ShardLimit, codeShardLimit)
 	codeFlagField(c, 8, &member.IsRemote)
 }
 

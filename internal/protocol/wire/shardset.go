@@ -26,6 +26,11 @@ func codeShardSet(c *coder, set *ShardSet) {
 	})
 }
 
+func codeShardLimit(c *coder, limit *model.ShardLimit) {
+	codeShardSet(c, (*ShardSet)(&limit.Kept))
+	codeShardSet(c, (*ShardSet)(&limit.Shed))
+}
+
 func codeShardBitmap(c *coder, set *ShardSet) {
 	var bitmap [shardBitmapSize]byte
 	for _, shard := range *set {

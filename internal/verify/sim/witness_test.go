@@ -21,7 +21,8 @@ func TestDevicesWithDifferentTuningFollowTheViewParameters(t *testing.T) {
 			s.runFor(15 * time.Second)
 			s.commitNewJob(clientWait)
 		}
-		if actual, expected := s.latestView.Parameters, s.tuning.GetViewParameters(); actual != expected || actual == original {
+		actual, expected := s.latestView.Parameters, s.tuning.GetViewParameters()
+		if actual.HasTiers = false; actual != expected || actual == original {
 			t.Errorf("the view has parameters %v; expected %v", actual, expected)
 		}
 		s.writeWithoutMember(group, func() {})
