@@ -116,7 +116,8 @@ func (t *task) OnGroupFull(full []model.DeviceID) {
 	}
 	t.end()
 	origin := t.dispatchers[0]
-	t.env.Send(origin.peer, &wire.DispatchStatus{Key: t.key, ID: origin.id, State: wire.DispatchDeclined, Load: t.scheduler.executor.getLoad(), IsGroupFull: true})
+	// A later poll would get a decline without the cause, and the origin would try another worker.
+	t.env.SendRedundantly(origin.peer, &wire.DispatchStatus{Key: t.key, ID: origin.id, State: wire.DispatchDeclined, Load: t.scheduler.executor.getLoad(), IsGroupFull: true})
 }
 
 // checkAssignment runs periodically while the task has a proposal.

@@ -179,11 +179,11 @@ func (t *task) explainMissingSlot() model.Answer {
 	if e.isAvailable() && !e.isAccepting() || slices.ContainsFunc(t.scheduler.workers.candidates, isOccupied) {
 		return model.MakeRefusal(model.RefusalQueueWait)
 	}
-	// A worker whose dispatch has timed out in the uplink's queue is skipped like a paused one.
+	// A worker whose dispatch has timed out in the uplink's queue is skipped like a paused one, for refusalPeriod.
 	isUnpaused := func(c *candidate) bool {
 		return !isSlow(c.member) && !t.scheduler.workers.isKnownPaused(c.member.Device)
 	}
-	if t.env.Now() < t.scheduler.dispatchDebtUntil && slices.ContainsFunc(t.scheduler.workers.candidates, isUnpaused) {
+	if until := t.scheduler.dispatchDebtUntil; until != 0 && t.env.Now() < until+refusalPeriod && slices.ContainsFunc(t.scheduler.workers.candidates, isUnpaused) {
 		return model.MakeRefusal(model.RefusalUploadBacklog)
 	}
 	return model.Answer{Cause: model.CauseNoWorker}
