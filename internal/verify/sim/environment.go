@@ -19,14 +19,19 @@ func (s *simulation) useFieldEnvironment() {
 	s.history.HasFaults = true
 }
 
-// createMesh starts the founder, and the other devices at random times within rampTime.
-func (s *simulation) createMesh(deviceCount int, rampTime time.Duration) {
+// applyOptions overrides the scenario's group size and tuning.
+func (s *simulation) applyOptions() {
 	if s.options.GroupSize != 0 {
 		s.groupSize = s.options.GroupSize
 	}
 	if err := overrideTuning(&s.tuning, s.options.TuningOverrides); err != nil {
 		panic(err) // Run has validated the overrides.
 	}
+}
+
+// createMesh starts the founder, and the other devices at random times within rampTime.
+func (s *simulation) createMesh(deviceCount int, rampTime time.Duration) {
+	s.applyOptions()
 	s.tracef("%d devices, groups of %d, discovery: %t, %+v, %+v, %+v", deviceCount, s.groupSize, s.hasDiscovery, s.tuning, s.link, s.executor)
 	s.startNewDevice(s.addSlot())
 	s.startJoinStorm(deviceCount-1, rampTime)

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
+)
+
+// scaleWarmUpTime lets a founded mesh elect a leader, detect its sites and reach the steady state of churn.
+const scaleWarmUpTime = 15 * time.Second
+
+// foundMesh starts deviceCount devices that are all members of the first view, which omits the cold start.
+func (s *simulation) foundMesh(deviceCount int) {
+	s.applyOptions()
+	var members []*model.Member
+	for range deviceCount {
+		d := s.createDevice(s.addSlot(), newImage())
+		d.foundingIncarnation = model.Incarnation(s.random.Uint64() | 1)
+		workerCount, speed := s.executor.getCapacity(d.slot)
+		peer := model.Peer{Device: d.id, Key: d.key, Incarnation: d.foundingIncarnation, Address: d.address}
+		members = append(members, &model.Member{Peer: peer, Workers: workerCount, Speed: speed})
+	}
+	slices.SortFunc(members, func(a, b *model.Member) int { return a.Device.Compare(b.Device) })
+	// The disks hold only the hash, by which the cache finds the view, so that no device decodes all members.
+	s.foundingCheckpoint = placement.MakeFirstSnapshot(*members[0], s.groupSize)
+	snapshot := *s.foundingCheckpoint
+	snapshot.Members, snapshot.Parameters = members, s.tuning.GetViewParameters()
+	snapshot.Parameters.PlacementLimits = placement.BuildView(&snapshot, 0).ChoosePlacementLimits(&model.ViewChange{}, s.tuning.MaxHeldShare)
+	s.viewCache.BuildView(&snapshot, s.tuning.ShardCount)
+	s.startStoppedDevices()
+	s.distributeProgram()
+}
+
+// runScale measures what a device, the leader and a backhaul carry under field churn. It has backhauls only if Options.SiteCount is set.
+func runScale(s *simulation) {
+	if s.options.SiteCount > 0 {
+		s.useBackhauls()
+	} else {
+		s.useParallelLanes()
+	}
+	s.foundMesh(s.options.DeviceCount)
+	duration := s.options.Duration
+	s.startChurn(scaleWarmUpTime+duration, 0.5)
+	load := s.getMixedLoad()
+	load.rivalProbability, load.readerProbability = 0, 0
+	s.startLoad(load, scaleWarmUpTime+duration)
+	s.runFor(scaleWarmUpTime)
+	startTime := s.now
+	s.measureDevices(func() {
+		if s.options.SiteCount > 0 {
+			s.measureBackhauls("steady churn", func() { s.runMeasured(duration) })
+		} else {
+			s.runMeasured(duration)
+		}
+	})
+	s.runFor(clientWait)
+	s.noteLatency("in the measured period", startTime, startTime+duration)
+	if s.options.SiteCount > 0 {
+		s.link.backhaul.bitsPerSecond = math.MaxInt64 // The verification reads every ID back at once.
+	}
+	s.finishScenario()
+}
