@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Beyond maxSiteCount sites, or with more than maxSiteSize members in one, barrier rounds are cheaper than polls.
+	// Beyond maxSiteCount sites, or with more than maxSiteSize members in one, a sample is cheaper than site polls.
 	maxSiteCount = 48
 	maxSiteSize  = 512
 )
@@ -22,12 +22,21 @@ func (p *Presence) findOwnSite() *placement.Site {
 	if !p.env.Congestion.HasSites || p.env.Tuning.MaxPollSize == 0 {
 		return nil
 	}
-	sites := view.ListSites()
-	if len(sites) < 2 || len(sites) > maxSiteCount || slices.ContainsFunc(sites, func(site placement.Site) bool { return len(site.Members) > maxSiteSize }) {
+	if len(view.ListSites()) < 2 || p.exceedsSiteLimits() {
 		return nil
 	}
 	return view.FindSiteOfDevice(p.env.Self.Device)
 }
+
+// exceedsSiteLimits reports whether the sites are too many or too large for site polls.
+func (p *Presence) exceedsSiteLimits() bool {
+	sites := p.env.View.ListSites()
+	return len(sites) > min(maxSiteCount, p.env.Tuning.MaxPolledSites) ||
+		slices.ContainsFunc(sites, func(site placement.Site) bool { return len(site.Members) > maxSiteSize })
+}
+
+// avoidsSamples reports whether the backhauls are too few to carry one datagram for each member of a sample.
+func (p *Presence) avoidsSamples() bool { return p.env.Congestion.HasSites && !p.exceedsSiteLimits() }
 
 // getSiteInterval returns the least time between two polls of all sites.
 func (p *Presence) getSiteInterval() time.Duration {
