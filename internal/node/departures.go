@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -14,6 +15,8 @@ const maxDepartureCount = 5000
 type Departure struct {
 	Member *model.Member
 	Time   time.Time
+	// device is Member.Device, whose reading would be a cache miss in every view.
+	device model.DeviceID
 }
 
 // Turnover is what this process has seen of devices that come and go. It is immutable.
@@ -26,16 +29,16 @@ func (t *Turnover) applyView(previous, view *placement.View, now time.Time) *Tur
 	if previous == nil {
 		return &Turnover{}
 	}
-	next := &Turnover{}
-	for _, departure := range t.Departures[max(0, len(t.Departures)-maxDepartureCount):] {
-		if view.FindPresentMember(departure.Member.Device) == nil {
+	departed, arrived := view.ComparePresentMembers(previous)
+	kept := t.Departures[max(0, len(t.Departures)-maxDepartureCount):]
+	next := &Turnover{Departures: make([]Departure, 0, len(kept)+len(departed))}
+	for _, departure := range kept {
+		if _, hasReturned := slices.BinarySearchFunc(arrived, departure.device, model.DeviceID.Compare); !hasReturned {
 			next.Departures = append(next.Departures, departure)
 		}
 	}
-	for _, member := range previous.Members {
-		if !member.IsAbsent() && view.FindPresentMember(member.Device) == nil {
-			next.Departures = append(next.Departures, Departure{member, now})
-		}
+	for _, member := range departed {
+		next.Departures = append(next.Departures, Departure{member, now, member.Device})
 	}
 	return next
 }

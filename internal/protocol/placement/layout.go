@@ -34,6 +34,14 @@ func (key *locality) countCommonBits(other *locality) int {
 	return 8 * len(key)
 }
 
+// isInSiteOf reports true only if both keys have one model.SiteID: they share a label, or the first 120 bits of an address.
+func (key *locality) isInSiteOf(other *locality) bool {
+	if label := [4]byte(key[:]); label != [4]byte{} {
+		return label == [4]byte(other[:])
+	}
+	return [19]byte(key[:]) == [19]byte(other[:])
+}
+
 type localMember struct {
 	key   locality
 	index int32

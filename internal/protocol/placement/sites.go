@@ -18,13 +18,35 @@ type Site struct {
 func (v *View) ListSites() []Site {
 	l := v.layout
 	l.sitesOnce.Do(func() {
-		members := make(map[model.SiteID][]*model.Member)
-		for _, member := range v.ListPresentMembers() {
-			id := member.GetSiteID()
-			members[id] = append(members[id], member)
+		// The members of a site are adjacent in the layout, so only the first one's address is parsed.
+		var ids []model.SiteID
+		var sizes []int
+		numbers := make([]int32, len(v.Members)) // by member index; an index into ids
+		for position := range l.sorted {
+			entry := &l.sorted[position]
+			if position == 0 || !entry.key.isInSiteOf(&l.sorted[position-1].key) {
+				ids, sizes = append(ids, v.Members[entry.index].GetSiteID()), append(sizes, 0)
+			}
+			numbers[entry.index] = int32(len(ids) - 1)
+			sizes[len(ids)-1]++
 		}
-		for _, id := range slices.Sorted(maps.Keys(members)) {
-			l.sites = append(l.sites, Site{id, members[id]})
+		sites := make(map[model.SiteID]*Site, len(ids))
+		sitesByNumber := make([]*Site, len(ids))
+		for number, id := range ids {
+			if sites[id] == nil {
+				sites[id] = &Site{ID: id, Members: make([]*model.Member, 0, sizes[number])}
+			}
+			sitesByNumber[number] = sites[id]
+		}
+		for index, member := range v.Members {
+			if site := sitesByNumber[numbers[index]]; v.PresentCount == len(v.Members) || !member.IsAbsent() {
+				site.Members = append(site.Members, member)
+			}
+		}
+		for _, id := range slices.Sorted(maps.Keys(sites)) {
+			if len(sites[id].Members) > 0 {
+				l.sites = append(l.sites, *sites[id])
+			}
 		}
 	})
 	return l.sites
