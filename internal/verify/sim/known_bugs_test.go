@@ -147,10 +147,8 @@ func TestSiteDeathDuringAViewChangeDelaysFewJobs(t *testing.T) {
 		s.runFor(duration + clientWait)
 		latencies := s.listLatencies(crashTime, s.now)
 		slices.Sort(latencies)
-		var violation error
 		if tail := getQuantile(latencies, 0.9); tail > maxTail {
-			violation = fmt.Errorf("p90 of %d jobs after the death of the leader's site is %v; expected at most %v", len(latencies), tail, maxTail)
+			t.Errorf("p90 of %d jobs after the death of the leader's site is %v; expected at most %v", len(latencies), tail, maxTail)
 		}
-		knownbug.Expect(t, violation)
 	})
 }
