@@ -11,6 +11,8 @@ const (
 	// pollInterval gives a proxy four chances to answer within silenceTimeout.
 	pollInterval   = 400 * time.Millisecond
 	silenceTimeout = 2 * time.Second
+	// minAcknowledgementTimeout keeps the scheduling delays of a nearby proxy from looking like its death.
+	minAcknowledgementTimeout = 40 * time.Millisecond
 	// callLifetime is how long a proxy keeps a call that the device no longer polls.
 	callLifetime = 3 * silenceTimeout
 	// keepaliveInterval is the time between the only exchanges of an idle device.
@@ -59,7 +61,7 @@ func decodeFrame(data []byte) (decoded frame, isValid bool) {
 	return frame{frameKind(data[0]), binary.BigEndian.Uint64(data[1:]), data[frameHeaderSize:]}, true
 }
 
-// isOverdue reports whether a frame of size bytes that was sent at sentAt would have arrived on the slowest link.
-func isOverdue(sentAt time.Time, size int) bool {
-	return time.Since(sentAt) >= time.Duration(size)*time.Second/minTransferRate
+// isOverdue reports whether a frame of size bytes that was sent age ago would have arrived on the slowest link.
+func isOverdue(age time.Duration, size int) bool {
+	return age >= time.Duration(size)*time.Second/minTransferRate
 }

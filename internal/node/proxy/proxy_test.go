@@ -112,6 +112,35 @@ func TestCallMovesWithinThreeSecondsOfASilence(t *testing.T) {
 	})
 }
 
+func TestCallLeavesADeadProxyWithinAFewRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 50 * time.Millisecond
+		mesh := startMesh(t, 16, roundTrip/2, 0)
+		for range 3 {
+			proxy := mesh.requireCall(t, 0, 7*roundTrip)
+			time.Sleep(time.Minute + time.Second)
+			proxy.isDead.Store(true)
+		}
+	})
+}
+
+func TestAcknowledgedCallStaysWithAProxyThatStallsBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 16, 25*time.Millisecond, 0)
+		proxy := mesh.requireCall(t, 0, time.Second)
+		time.AfterFunc(time.Second, func() {
+			proxy.isDead.Store(true)
+			time.AfterFunc(time.Second, func() { proxy.isDead.Store(false) })
+			if other, err := mesh.call(t.Context(), 0); err != nil || other == proxy {
+				t.Errorf("a call during the stall returned %v; expected the answer of another member", err)
+			}
+		})
+		if member := mesh.requireCall(t, 5*time.Second, 6*time.Second); member != proxy {
+			t.Errorf("%s has answered; expected %s, which had acknowledged the call", member.peer.Address, proxy.peer.Address)
+		}
+	})
+}
+
 func TestCallsSurviveLossAndASatelliteLinkWithoutRepetition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mesh := startMesh(t, 1, 300*time.Millisecond, 0.1)
@@ -230,9 +259,10 @@ func TestProxyRefusesCallsBeyondItsBoundAndEndsThoseOfADeadDevice(t *testing.T) 
 		}
 		server.HandleFrame(device, []byte{1, 2})
 		time.Sleep(callLifetime + time.Second)
-		if member.requestCount.Load() != maxCallCount || busyCount.Load() != 10 || member.activeCount.Load() != 0 || server.memorySize != 0 {
+		synctest.Wait()
+		if member.requestCount.Load() != maxCallCount || busyCount.Load() != 10 || member.activeCount.Load() != 0 || server.responder.memorySize != 0 {
 			t.Errorf("the member has run %d requests, refused %d, and keeps %d of %d bytes; expected %d, 10 and none",
-				member.requestCount.Load(), busyCount.Load(), member.activeCount.Load(), server.memorySize, maxCallCount)
+				member.requestCount.Load(), busyCount.Load(), member.activeCount.Load(), server.responder.memorySize, maxCallCount)
 		}
 	})
 }
