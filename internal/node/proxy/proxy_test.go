@@ -22,10 +22,16 @@ type testMember struct {
 	server                       *Server
 	isDead, lacksMajority, isFar atomic.Bool
 	requestCount, activeCount    atomic.Int32
+	epoch, referredEpoch         atomic.Int32
 }
 
-func (m *testMember) HandlePing(context.Context, *model.Peer, *wire.ProxyPing) *wire.ProxyPong {
-	return &wire.ProxyPong{IsMember: true, HasMajority: !m.lacksMajority.Load(), HasDiskSpace: true, IsNear: !m.isFar.Load()}
+func (m *testMember) HandlePing(_ context.Context, _ *model.Peer, ping *wire.ProxyPing) *wire.ProxyPong {
+	pong := &wire.ProxyPong{IsMember: true, HasMajority: !m.lacksMajority.Load(), HasDiskSpace: true, IsNear: !m.isFar.Load(), Epoch: model.Epoch(m.epoch.Load())}
+	if ping.RequestsReferrals && pong.Epoch > 0 {
+		pong.Referrals = []string{m.peer.Address}
+		m.referredEpoch.Store(m.epoch.Load())
+	}
+	return pong
 }
 
 func (m *testMember) HandleRequest(ctx context.Context, _ *model.Peer, request []byte) []byte {
@@ -228,6 +234,23 @@ func TestDeviceReturnsToItsSiteThroughDiscovery(t *testing.T) {
 		time.Sleep(referralInterval + keepaliveInterval + silenceTimeout)
 		if proxy := mesh.requireCall(t, 0, time.Second); proxy != near {
 			t.Errorf("the proxy is %s; expected %s", proxy.peer.Address, near.peer.Address)
+		}
+	})
+}
+
+func TestDeviceRenewsItsReferralsWhileASmallMeshChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := startMesh(t, 1, 25*time.Millisecond, 0)
+		member := mesh.members["member 0"]
+		member.epoch.Store(1)
+		for _, timeout := range []time.Duration{2 * time.Second, keepaliveInterval + time.Second} {
+			mesh.requireCall(t, 0, time.Second)
+			epoch := member.epoch.Add(1)
+			time.Sleep(timeout)
+			if member.referredEpoch.Load() != epoch {
+				t.Fatalf("the device has the referrals of view %d; expected those of %d within %v", member.referredEpoch.Load(), epoch, timeout)
+			}
+			time.Sleep(time.Minute)
 		}
 	})
 }

@@ -43,11 +43,17 @@ type Selector struct {
 	waiters []func()
 	// discovered holds the addresses of AddContact until a search takes them.
 	discovered []string
-	backoff    time.Duration
+	// referralCount and referralEpoch describe the latest pong with referrals.
+	referralCount int
+	referralEpoch model.Epoch
+	// backoff is the time until the next check. It doubles after each.
+	backoff time.Duration
 	// checkedAt and searchedAt are the ends of the latest check and search. A call that loses the proxy resets the latter.
 	checkedAt, searchedAt, suspectedAt, referredAt time.Duration
 	// hasAttached means that some proxy could serve, and isSuspecting that suspectProxy has started the running check.
 	hasAttached, isSuspecting bool
+	// wasServed means that the proxy had a majority at the end of the last check.
+	wasServed bool
 }
 
 // NewSelector returns a selector without a proxy, which receives its frames through requester. Refresh starts it.
@@ -122,7 +128,7 @@ func (s *Selector) startCheck(timeout time.Duration) {
 		s.startSearch(nil)
 		return
 	}
-	isReferralDue := s.host.Now()-s.referredAt >= referralInterval
+	isReferralDue := s.host.Now()-s.referredAt >= referralInterval || s.lacksReferrals()
 	s.startProbe(&probe{targetRank: rankMember, requestsReferrals: isReferralDue, timeout: timeout, done: func(best answer) {
 		// While disks are full everywhere, only a refused request is worth a search.
 		if rank := rankPong(best.pong); rank < rankMajority || rank == rankMajority && s.host.Now()-s.searchedAt >= referralInterval {
@@ -130,12 +136,19 @@ func (s *Selector) startCheck(timeout time.Duration) {
 			return
 		}
 		s.adoptProxy(best)
-		s.finishCheck()
 		if isReferralDue {
 			s.referredAt = s.host.Now()
+		}
+		s.finishCheck()
+		if isReferralDue {
 			s.improveProxy(false)
 		}
 	}}, s.current.peer)
+}
+
+// lacksReferrals reports whether a mesh has changed that was too small for a full list of referrals.
+func (s *Selector) lacksReferrals() bool {
+	return s.pong != nil && s.referralCount < maxReferrals && s.pong.Epoch != s.referralEpoch
 }
 
 // startSearch pings the proxy and the contacts, and takes the first that can serve. avoided, unless nil, has refused a request.
@@ -186,6 +199,9 @@ func (s *Selector) adoptProxy(best answer) {
 		return
 	}
 	s.hooks.OnPong(peer, pong)
+	if len(pong.Referrals) > 0 {
+		s.referralCount, s.referralEpoch = len(pong.Referrals), pong.Epoch
+	}
 	if s.current == nil || *s.current.peer != *peer {
 		s.current = &connection{peer: peer}
 	}
@@ -195,13 +211,23 @@ func (s *Selector) adoptProxy(best answer) {
 	}
 }
 
+// scheduleCheck starts with short intervals, because a mesh that is still forming soon has other members to refer to.
 func (s *Selector) scheduleCheck() {
-	delay, isServed := keepaliveInterval, rankPong(s.pong) >= rankMajority
+	isServed, limit := rankPong(s.pong) >= rankMajority, maxSearchBackoff
 	if isServed {
-		s.backoff = minCheckInterval
-	} else {
-		delay, s.backoff = s.backoff, min(2*s.backoff, maxSearchBackoff)
+		limit = keepaliveInterval
 	}
+	if isServed != s.wasServed {
+		s.backoff, s.wasServed = minCheckInterval, isServed
+	}
+	if isServed && s.referralCount == maxReferrals {
+		s.backoff = keepaliveInterval
+	}
+	delay := s.backoff
+	if isServed && s.lacksReferrals() && s.host.Now()-s.referredAt >= minCheckInterval {
+		delay = 0 // The radio is still awake.
+	}
+	s.backoff = min(2*s.backoff, limit)
 	s.hooks.OnSearch(!isServed)
 	s.timer.start(s.host, delay, s.sendKeepalive)
 }
