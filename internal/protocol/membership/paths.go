@@ -2,7 +2,7 @@ package membership
 
 import "time"
 
-// isolatedHeartbeats is how much later than the others an isolated or slow device stands for election.
+// isolatedHeartbeats is how much later than the others an isolated, slow or remote device stands for election.
 const isolatedHeartbeats = 4
 
 // SetSite changes this process's site. Its entry in the view follows.
@@ -28,8 +28,13 @@ func (j *joiner) staysOutOfGroups() bool {
 	return j.env.IsIsolated && j.env.View != nil && !j.env.LacksFieldMajority
 }
 
+// isUnsuitable reports whether the view lists this device as slow or remote.
+func (l *leader) isUnsuitable() bool {
+	return isListedAsSlow(l.env) || l.env.SelfIndex >= 0 && l.env.View.Members[l.env.SelfIndex].IsRemote
+}
+
 func (l *leader) getIsolationDelay() time.Duration {
-	if l.env.IsIsolated || isListedAsSlow(l.env) {
+	if l.env.IsIsolated || l.isUnsuitable() {
 		return isolatedHeartbeats * l.env.Tuning.HeartbeatInterval
 	}
 	return 0

@@ -12,6 +12,8 @@ import (
 type Site struct {
 	ID      model.SiteID
 	Members []*model.Member // sorted by Device
+	// RemoteCount of them are remote.
+	RemoteCount int
 }
 
 // ListSites returns the sites with a present member, sorted by ID. The result is immutable.
@@ -41,6 +43,9 @@ func (v *View) ListSites() []Site {
 		for index, member := range v.Members {
 			if site := sitesByNumber[numbers[index]]; v.PresentCount == len(v.Members) || !member.IsAbsent() {
 				site.Members = append(site.Members, member)
+				if v.RemoteCount > 0 && member.IsRemote {
+					site.RemoteCount++
+				}
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(sites)) {

@@ -33,7 +33,7 @@ func (v *View) SelectWitnesses(index int) Witnesses {
 	indexes := make([]int, 0, count)
 	for offset := 1; offset < len(v.Members) && len(indexes) < count; offset++ {
 		other := (index + offset) % len(v.Members)
-		if member := v.Members[other]; !member.IsAbsent() && !member.IsSlow && !v.OpeningMarks.ContainsDevice(member.Device) {
+		if member := v.Members[other]; !member.IsAbsent() && !member.IsSlow && !member.IsRemote && !v.OpeningMarks.ContainsDevice(member.Device) {
 			indexes = append(indexes, other)
 		}
 	}

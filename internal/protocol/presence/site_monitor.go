@@ -72,7 +72,7 @@ func (m *siteMonitor) probeMissingSites(overdue *poll) {
 	now := m.env.Now()
 	for _, site := range overdue.view.ListSites() {
 		remote := m.getSite(site.ID)
-		if _, hasCount := overdue.siteCounts[site.ID]; hasCount || remote.probedAt != 0 || now < remote.nextProbeAt || remote.latency.GetMinimum() > now-overdue.startedAt {
+		if _, hasCount := overdue.siteCounts[site.ID]; hasCount || m.countPolledMembers(&site) == 0 || remote.probedAt != 0 || now < remote.nextProbeAt || remote.latency.GetMinimum() > now-overdue.startedAt {
 			continue
 		}
 		// No view prevents a reply to the highest epoch.

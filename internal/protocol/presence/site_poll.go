@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Beyond maxSiteCount sites, or with more than maxSiteSize members in one, a sample is cheaper than site polls.
+	// maxSiteCount bounds Tuning.MaxPolledSites. With more than maxSiteSize members in one site, a sample is cheaper too.
 	maxSiteCount = 48
 	maxSiteSize  = 512
 )
@@ -43,27 +43,42 @@ func (p *Presence) getSiteInterval() time.Duration {
 	return p.env.Tuning.PollIntervalPerSite * time.Duration(len(p.env.View.ListSites()))
 }
 
+// countPolledMembers returns how many members of site are in the population.
+func (p *Presence) countPolledMembers(site *placement.Site) int {
+	if p.omitsRemoteMembers() {
+		return len(site.Members) - site.RemoteCount
+	}
+	return len(site.Members)
+}
+
 // countSpareMembers returns how many members a poll from own should be able to lack: the two largest other sites, or a fifth.
-func countSpareMembers(view *placement.View, own *placement.Site) int {
+func (p *Presence) countSpareMembers(own *placement.Site) int {
 	largest, second := 0, 0
-	for _, site := range view.ListSites() {
-		if size := len(site.Members); site.ID != own.ID {
+	for _, site := range p.env.View.ListSites() {
+		if size := p.countPolledMembers(&site); site.ID != own.ID {
 			largest, second = max(largest, size), max(second, min(largest, size))
 		}
 	}
-	return max(largest+second, view.PresentCount/5)
+	return max(largest+second, p.countPopulation()/5)
 }
 
-// sendSitePolls asks each site's poller for an equal share of its members. A repeated poll asks for all of them, and the standbys too.
+// sendSitePolls asks each site's poller for an equal share of its members that are not remote. A repeated poll asks for all members, and the standbys too.
 func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
 	view, isRepeat := started.view, len(started.requests) == 0
 	started.requiredCount, started.siteCounts = getQuorumSize(p.getPollCount()), make(map[model.SiteID]int)
-	reliableCount, send := view.PresentCount-countSpareMembers(view, own), p.env.Send
+	reliableCount, send := p.countPopulation()-p.countSpareMembers(own), p.env.Send
 	if isRepeat || reliableCount < started.requiredCount {
 		reliableCount, send = started.requiredCount, p.env.SendRedundantly
 	}
 	for _, site := range view.ListSites() {
-		message := &wire.SitePoll{ID: started.id, Epoch: view.Epoch, ExpectedCount: uint16((len(site.Members)*started.requiredCount + reliableCount - 1) / reliableCount)}
+		size := len(site.Members)
+		if reliableCount > started.requiredCount {
+			size = p.countPolledMembers(&site)
+		}
+		if size == 0 {
+			continue
+		}
+		message := &wire.SitePoll{ID: started.id, Epoch: view.Epoch, ExpectedCount: uint16((size*started.requiredCount + reliableCount - 1) / reliableCount)}
 		first, standby := p.findPollerPair(site.Members)
 		if site.ID == own.ID {
 			first = p.env.Self

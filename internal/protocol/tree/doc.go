@@ -32,6 +32,7 @@
 //
 // Rounds: That order is bisected by prefix into subtrees of at most 2√N or 64 members, so a round
 // crosses a backhaul once per subtree. The origin picks a recently heard relay in each, and another on
-// retransmission. A barrier round polls 60% of the view plus two subtrees. Up to 16 members there are
+// retransmission. A barrier round polls 60% of the view plus two subtrees, and
+// remote members only from its third attempt, if the others suffice. Up to 16 members there are
 // no relays, and each proposer runs its own rounds.
 package tree

@@ -12,16 +12,19 @@ import (
 // scaleWarmUpTime lets a founded mesh elect a leader, detect its sites and reach the steady state of churn.
 const scaleWarmUpTime = 15 * time.Second
 
-// foundMesh starts deviceCount devices that are all members of the first view, which omits the cold start.
+// foundMesh starts a device in each slot, of which it adds some to have deviceCount. The first view lists them all, which omits the cold start.
 func (s *simulation) foundMesh(deviceCount int) {
 	s.applyOptions()
+	for len(s.slots) < deviceCount {
+		s.addSlot()
+	}
 	var members []*model.Member
-	for range deviceCount {
-		d := s.createDevice(s.addSlot(), newImage())
+	for _, target := range s.slots {
+		d := s.createDevice(target, newImage())
 		d.foundingIncarnation = model.Incarnation(s.random.Uint64() | 1)
 		workerCount, speed := s.executor.getCapacity(d.slot)
 		peer := model.Peer{Device: d.id, Key: d.key, Incarnation: d.foundingIncarnation, Address: d.address}
-		members = append(members, &model.Member{Peer: peer, Workers: workerCount, Speed: speed})
+		members = append(members, &model.Member{Peer: peer, Workers: workerCount, Speed: speed, Platform: s.executor.getPlatform(target), IsRemote: target.isRemote})
 	}
 	slices.SortFunc(members, func(a, b *model.Member) int { return a.Device.Compare(b.Device) })
 	// The disks hold only the hash, by which the cache finds the view, so that no device decodes all members.
