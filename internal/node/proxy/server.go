@@ -69,7 +69,8 @@ func (s *serverService) StartPing(from *model.Peer, ping *wire.ProxyPing, respon
 	s.handlers.Go(func() {
 		pong := s.handler.HandlePing(s.context, from, ping)
 		s.host.runStep(func() {
-			if s.pingCount--; pong != nil {
+			s.pingCount--
+			if pong != nil {
 				respond(pong)
 			}
 		})

@@ -18,6 +18,8 @@ type executorProfile struct {
 	failureProbability     float64
 	// blobOutputThreshold is the share of specs, out of 255, whose output is a blob.
 	blobOutputThreshold byte
+	// hasInlineProbeOutputs exempts the new jobs of verifyService from it.
+	hasInlineProbeOutputs bool
 	// blobSize is the size of an input or output that is a blob.
 	blobSize uint32
 	// hasTwoArchitectures makes blob outputs differ between even and odd slots, as the bits of a NaN can.

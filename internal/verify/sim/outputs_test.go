@@ -49,7 +49,7 @@ func TestSavedJobsCommitDuringAFloodOfLargeOutputs(t *testing.T) {
 				if len(saved) == 0 {
 					s.fail("no-progress", "no job was saved")
 				}
-				s.executor.blobOutputThreshold = 0 // for the jobs of the verification
+				s.executor.hasInlineProbeOutputs = true
 				s.verifyProgress()
 			})
 		})

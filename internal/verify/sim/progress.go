@@ -14,6 +14,7 @@ const (
 	maxVerifiedJobs = 10_000
 	// maxProbeCount bounds the new jobs that a verification submits.
 	maxProbeCount        = 256
+	probeInputSize       = 16
 	verificationInterval = time.Millisecond
 	verificationWait     = 2 * time.Second
 	minExcuseDelay       = 20 * time.Second
@@ -155,7 +156,7 @@ func (s *simulation) verifyService() string {
 	for index, job := range jobs {
 		var payload *model.Job
 		if index >= readCount {
-			payload = s.createPayload(job, sharedProgram, 16)
+			payload = s.createPayload(job, sharedProgram, probeInputSize)
 		}
 		s.schedule(time.Duration(index)*verificationInterval, func() { resolve(job, payload) })
 	}
