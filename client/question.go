@@ -18,6 +18,8 @@ type Questionnaire struct {
 	Seen []string `json:"seen,omitempty"`
 	// Error is why the sheet cannot count although no question is open.
 	Error string `json:"error,omitempty"`
+	// RejectedRows has the rows that Error names, if answers can repair them.
+	RejectedRows []RejectedRow `json:"rejected_rows,omitempty"`
 	// Sheet is the new state of the sheet that the request has counted again.
 	Sheet *Sheet `json:"sheet,omitempty"`
 }
@@ -25,6 +27,22 @@ type Questionnaire struct {
 // HasOpenQuestion reports whether the sheet needs another answer.
 func (q *Questionnaire) HasOpenQuestion() bool {
 	return slices.ContainsFunc(q.Questions, func(question TallyQuestion) bool { return question.Answer == "" })
+}
+
+// RejectedRow is a row that cannot be counted. The answer Key=skip leaves it out, and Key:N=TEXT replaces its Nth cell.
+type RejectedRow struct {
+	Number  int            `json:"number"`
+	Problem string         `json:"problem"`
+	Key     string         `json:"key"`
+	Cells   []RejectedCell `json:"cells"`
+}
+
+// RejectedCell is a cell of a [RejectedRow].
+type RejectedCell struct {
+	Title string `json:"title"`
+	// Role is "site", "item", "quantity", "unit", "date", "waybill", "expiry" or empty.
+	Role string `json:"role,omitempty"`
+	Text string `json:"text"`
 }
 
 // TallyQuestion is a question about a column, a value or some rows of a sheet.

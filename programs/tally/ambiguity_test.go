@@ -5,9 +5,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-
-	"cepheid.example/ceres/internal/verify/knownbug"
-	"cepheid.example/ceres/programs/internal/guesttest"
 )
 
 func TestStatusUnderAnyTitleIsRead(t *testing.T) {
@@ -122,7 +119,7 @@ func TestExpiryDatesInAnyFormatAreCompared(t *testing.T) {
 	for _, dates := range []string{"09/01/2027,31/01/2027", "9 Jan 2027,Jan 2027", "09/01/2027,N/A", "2027,2027-06-01", "2027-01,2027-01-15", "09/01/2027,03/06/2028"} {
 		expectTotals(t, map[string]string{header + dates: "A,x,5,\n"})
 	}
-	expectOutput(t, header+"Jan 28,2027-06-01", "A,x,5,\n", "--for-day=2027-01-28", "--answers=year=nearest")
+	expectOutput(t, header+"Jan 28,2027-06-01", "A,x,5,\n", "--for-day=2027-01-28")
 	expectTotals(t, map[string]string{header + "08/01/2027,03/06/2027\nA,y,1,08/01/2027,30/06/2027\n": "A,x,5,\nA,y,1,\n"})
 }
 
@@ -160,24 +157,6 @@ func expectQuestion(t *testing.T, input, key string, arguments ...string) {
 	expectRefusal(t, []byte(input), "  "+key+"=", arguments...)
 }
 
-// The same bytes are a correct sheet of four sites, so only the sum's list of sites can object.
-func TestKnownBugMiscalculatedTotalUnderUnknownLabelCounts(t *testing.T) {
-	var violation error
-	if result := guesttest.RunJob(t, []byte(inputHeader+"North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n")); result.ExitCode == 0 {
-		violation = fmt.Errorf("the output is %q; expected a question", result.Output)
-	}
-	knownbug.Expect(t, violation)
-}
-
-// "mbovu" is "rotten". Only a dictionary tells it from a variety, as in "Rice basmati".
-func TestKnownBugUnlistedWarningInAnItemNameCounts(t *testing.T) {
-	var violation error
-	if result := guesttest.RunJob(t, []byte(inputHeader+"A,Rice,130\nA,Rice mbovu,20\n")); result.ExitCode == 0 {
-		violation = fmt.Errorf("the output is %q; expected a question", result.Output)
-	}
-	knownbug.Expect(t, violation)
-}
-
 // "mbovu" is "rotten".
 func TestUnknownStatusInADescriptiveColumnIsAskedAbout(t *testing.T) {
 	expectQuestion(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n", "column:category")
@@ -200,7 +179,7 @@ func TestUnknownWordJoinedToANumberIsAskedAbout(t *testing.T) {
 func TestExpiredRowWithoutYearIsAskedAbout(t *testing.T) {
 	const input = "site,item,qty,Date,Expiry\nA,x,5,9-Jan,2026-12-31\n"
 	expectRefusal(t, []byte(input), "has no year")
-	expectQuestion(t, input, "expired", "--for-day=2027-01-09", "--answers=year=nearest")
+	expectQuestion(t, input, "expired", "--for-day=2027-01-09")
 }
 
 func TestUnrecognizableRowsAreRefused(t *testing.T) {
@@ -246,7 +225,7 @@ func TestShortfallWithoutAnOpeningIsRefused(t *testing.T) {
 
 func TestClosingBalanceWithoutAnOpeningCounts(t *testing.T) {
 	const input = "Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n"
-	expectOutput(t, input, "A,Rice,120,kg\n", "--answers=column:qtytoorder=ignore,balance=count")
+	expectOutput(t, input, "A,Rice,120,kg\n", "--answers=balance=count")
 }
 
 func TestDefectCountUnderAnUnknownTitleIsRefused(t *testing.T) {

@@ -49,7 +49,7 @@ func expectQuestionOrError(t *testing.T, input []byte, message string) {
 		keys, message = append(keys, question.Choices[0].Key), questionPrefix
 	}
 	actual := strings.Join(keys, " ")
-	if expected := getRecordedEntry(t, "asks", input, func() string { return actual }); actual != expected {
+	if expected := getRecordedEntry(t, "asks", input, func(string) string { return actual }); actual != expected {
 		t.Errorf("input %.200q has the questions %q; expected %q", input, actual, expected)
 	}
 	expectRefusal(t, input, message)

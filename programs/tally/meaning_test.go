@@ -61,9 +61,10 @@ func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
 			expectQuestionOrError(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,\"%s\"\n", title, value), fmt.Sprintf("row 2: column 4 (%q)", title))
 		}
 	}
-	for _, title := range []string{"Qty requested", "Quantity needed", "Qty in transit", "Expired stock", "Opening balance", "Qty distributed", "Cantidad solicitada", "#item+quantity+planned"} {
+	for _, title := range []string{"Qty requested", "Qty in transit", "Expired stock", "Opening balance", "Qty distributed", "Cantidad solicitada", "#item+quantity+planned"} {
 		expectQuestionOrError(t, []byte("site,item,"+title+"\nA,rice,500\n"), "may not be stock on hand")
 	}
+	expectRefusal(t, []byte("site,item,Quantity needed\nA,rice,500\n"), `has no column "quantity"`)
 }
 
 func TestDoubtfulSheetsAreRefused(t *testing.T) {
@@ -218,11 +219,11 @@ tally: note: row 4 has the note "dry"
 tally: note: did not use column 4 ("Needed") with "7"
 tally: note: did not use column 4 ("Needed") with "8"
 tally: note: skipped the worksheet "Sheet2"
-tally: note: used the answers column:needed=ignore, note:notes:dry=count, worksheet:sheet2:879ee9f9=skip
+tally: note: used the answers worksheet:sheet2:879ee9f9=skip
 `
 	rows := "Count\n" + header + "FOOD\nA,rice,100,7,dry\n" + header + "B,rice,50,8\nTotal,rice,150\nTotal,,150\nSignature:\n"
 	input := newWorkbook(makeWorksheet(rows), makeWorksheet("Read me\nVersion:,2")).encodeFile(t)
-	if stderr := guesttest.RunJob(t, input, "--answers=column:needed=ignore,note:notes:dry=count,worksheet:sheet2:879ee9f9=skip,unused=count").Stderr; string(stderr) != expected {
+	if stderr := guesttest.RunJob(t, input, "--answers=worksheet:sheet2:879ee9f9=skip,unused=count").Stderr; string(stderr) != expected {
 		t.Errorf("stderr is %q; expected %q", stderr, expected)
 	}
 	if stderr := guesttest.RunJob(t, []byte(twoSites+strings.Repeat("Total,,150\n", 1000))).Stderr; !strings.HasSuffix(string(stderr), " 43 and 960 more\n") {

@@ -53,7 +53,8 @@ func TestAnswersGiveTheTotals(t *testing.T) {
 		{"a log that was never sent", runningLog, forDay, "file:log=count", "A,water,400,\n"},
 		{"a running log with a neutral title", strings.Replace(runningLog, " received", "", 1), forDay + " --deliveries", "log=day", "A,water,100,\n"},
 		{"a running log with unclear dates", logHeader + "01/09/2027,A,x,300\n09/01/2027,A,x,100\n", forDay, "log=day dates=day-first", "A,x,100,\n"},
-		{"a running log without years", logHeader + "31 Dec,A,x,300\n9 Jan,A,x,100\n", forDay, "year=nearest log=day", "A,x,100,\n"},
+		{"a running log without years", logHeader + "31 Dec,A,x,300\n9 Jan,A,x,100\n", forDay, "log=day", "A,x,100,\n"},
+		{"an old date without a year", logHeader + "30 Nov,A,x,300\n9 Jan,A,x,100\n", forDay, "year=nearest log=day", "A,x,100,\n"},
 		{"a running log of stock", strings.Replace(runningLog, "qty received", "stock", 1), forDay, "log=day", "A,water,100,\n"},
 		{"a ledger with two inflows", inputHeader + "A,x,100\nA,x,-5\nA,x,90\n", "", "ledger=add", "A,x,185,\n"},
 		{"a lone negative quantity", inputHeader + "A,x,-5\nA,y,7\n", "", "file:negative=count", "A,x,-5,\nA,y,7,\n"},
@@ -113,6 +114,7 @@ func TestAnswerAppliesToASheetWithoutAQuestion(t *testing.T) {
 	for _, test := range []struct{ input, answer, expected string }{
 		{inputHeader + "North,x,100\nSouth,x,50\nWilaya,x,900\n", "name:wilaya=skip", "North,x,100,\nSouth,x,50,\n"},
 		{inputHeader + "North,x,100\nTotal,x,100\n", "name:total=count", "North,x,100,\nTotal,x,100,\n"},
+		{inputHeader + "A,Oil,7\nA,Rice mbovu,5\n", "name:ricembovu=skip", "A,Oil,7,\n"},
 		{"site,item,qty,Arrived\nA,x,5,\n", "column:arrived=status,status:arrived:=skip", ""},
 		{"site,item,qty,Status\nA,x,5,\n", "status:status:=skip", ""},
 		{"date,site,item,stock\n2027-01-08,A,x,5\n2027-01-09,A,y,7\n", "log=day", "A,y,7,\n"},
@@ -121,6 +123,14 @@ func TestAnswerAppliesToASheetWithoutAQuestion(t *testing.T) {
 			t.Errorf("%q has the failure %q and MayUseAnswers %v; expected none and true", test.input, result.DescribeFailure(), result.MayUseAnswers)
 		}
 		expectOutput(t, test.input, test.expected, forDay, "--answers="+test.answer)
+	}
+}
+
+func TestDatesWithoutAYearAreReportedIfTheDayIsUnknown(t *testing.T) {
+	result := guesttest.RunJob(t, []byte(logHeader+"8 Jan,A,x,5\n9 Jan,A,x,5\n"))
+	report := supply.ParseReport(string(result.Stderr))
+	if string(result.Output) != outputHeader+"A,x,10,\n" || report.FirstDate != "--01-08" || report.CheckDay("2027-01-09", false) == "" {
+		t.Errorf("the output is %q and stderr %q; expected 10, and dates that an assignment asks about", result.Output, result.Stderr)
 	}
 }
 

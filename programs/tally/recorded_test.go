@@ -49,13 +49,14 @@ func identifyInput(input []byte) (id, description string) {
 }
 
 // getRecordedEntry returns the second field of the line of input, or "". It calls compute only to update that.
-func getRecordedEntry(t *testing.T, kind string, input []byte, compute func() string) string {
+func getRecordedEntry(t *testing.T, kind string, input []byte, compute func(recorded string) string) string {
 	t.Helper()
 	hash, description := identifyInput(input)
 	id, lines := kind+":"+hash, loadRecordedLines()
 	if *updatesQuestions {
+		recorded := getEntry(lines[id])
 		delete(lines, id)
-		if entry := compute(); entry != "" {
+		if entry := compute(recorded); entry != "" {
 			lines[id] = id + "\t" + entry + "\t" + description + "\n"
 		}
 		sorted := slices.SortedFunc(maps.Values(lines), func(a, b string) int {
@@ -65,14 +66,25 @@ func getRecordedEntry(t *testing.T, kind string, input []byte, compute func() st
 			t.Fatal(err)
 		}
 	}
-	_, fields, _ := strings.Cut(lines[id], "\t")
+	return getEntry(lines[id])
+}
+
+func getEntry(line string) string {
+	_, fields, _ := strings.Cut(line, "\t")
 	entry, _, _ := strings.Cut(fields, "\t")
 	return entry
 }
 
 func getRecordedAnswers(t *testing.T, input []byte, expected string) []string {
 	t.Helper()
-	return strings.Fields(getRecordedEntry(t, "uses", input, func() string { return strings.Join(findAnswers(input, expected), " ") }))
+	return strings.Fields(getRecordedEntry(t, "uses", input, func(recorded string) string {
+		// A reviewed line has the answers that a person would give, which need not be the first that a search finds.
+		arguments, isFound := searchAnswers(input, expected, supply.ParseOptions(strings.Fields(recorded)).Answers, 0)
+		if unanswered, isCounted := searchAnswers(input, expected, nil, 0); !isFound || isCounted && unanswered == nil {
+			arguments = findAnswers(input, expected)
+		}
+		return strings.Join(arguments, " ")
+	}))
 }
 
 // findAnswers returns the arguments with which a sheet has the expected output, by trying the choices

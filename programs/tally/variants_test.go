@@ -86,7 +86,7 @@ func TestUnreadDateDoesNotHideAnExpiry(t *testing.T) {
 	}
 	expectRefusals(t, map[string]string{header + "09Jan27,2026-12-31": "is earlier", header + "09Jan2027,2026-12-31": "is earlier"})
 	for _, dates := range []string{"28-Jan,2027-06-30", "28/01,2027-06-30"} {
-		expectOutput(t, header+dates, "A,x,5,\n", "--for-day=2027-01-28", "--answers=year=nearest")
+		expectOutput(t, header+dates, "A,x,5,\n", "--for-day=2027-01-28")
 	}
 	for _, dates := range []string{"9 января 2027,2028-01-31", "09Jan2027,N/A", "08:30:00,2027-06-30", "2027-01-09,90"} {
 		expectTotals(t, map[string]string{header + dates: "A,x,5,\n"})

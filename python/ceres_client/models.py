@@ -381,6 +381,20 @@ class TallyQuestion(TypedDict):
     text: str
 
 
+class RejectedCell(TypedDict):
+    role: NotRequired[Literal["site", "item", "quantity", "unit", "date", "waybill", "expiry"]]
+    text: str
+    title: str
+
+
+class RejectedRow(TypedDict):
+    cells: list[RejectedCell]
+    key: str
+    """The answer KEY=skip leaves the row out, and KEY:N=TEXT replaces its Nth cell. A space empties the cell."""
+    number: int
+    problem: str
+
+
 class SheetLastDecision(TypedDict):
     action: Literal["replace", "replaced", "confirm", "withdraw", "assign", "delivery"]
     id: str
@@ -479,6 +493,8 @@ class Questionnaire(TypedDict):
     """Why the sheet cannot count although no question is open."""
     questions: list[TallyQuestion]
     """The open and the answered ones. An answer can reveal further questions."""
+    rejected_rows: NotRequired[list[RejectedRow]]
+    """The rows that the error names, if answers can repair them."""
     seen: NotRequired[list[str]]
     """Identifies the answers so far. Pass it with the next ones."""
     sheet: NotRequired[Sheet]

@@ -97,7 +97,8 @@ func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID strin
 	if !resolver.IsDay(read.Day) || r.Event.Reason != "" {
 		read.Day = ""
 	}
-	r.arguments, err = r.Templates.Prepare(ctx, read)
+	job, err := r.Templates.Prepare(ctx, read)
+	r.arguments = job.Arguments
 	if err == nil && isChecked && loaded != nil {
 		if earlier := loaded.GetRecords().GetEvent(r.ID); earlier != nil { // a retry
 			return "", loaded, nil

@@ -16,7 +16,7 @@ type Question struct {
 func (q *Question) IsOpen() bool { return q.ChosenIndex < 0 }
 
 // Choice is one possible answer. The choices of a question can have different keys, because a key also sets the scope.
-// Neither Key nor Value has a comma or an equals sign.
+// Key has no comma or equals sign. An empty Value withdraws the answer.
 type Choice struct {
 	Key, Value string
 	Text       string
@@ -51,7 +51,7 @@ func ParseOptions(arguments []string) Options {
 		if list, isFound := strings.CutPrefix(argument, answersArgument); isFound {
 			for _, answer := range strings.Split(list, ",") {
 				key, value, _ := strings.Cut(answer, "=")
-				options.Answers[key] = value
+				options.Answers[key] = strings.ReplaceAll(strings.ReplaceAll(value, "%2C", ","), "%25", "%")
 			}
 		} else if day, isFound := strings.CutPrefix(argument, dayArgument); isFound {
 			options.Day = day
@@ -65,7 +65,7 @@ func ParseOptions(arguments []string) Options {
 func (o Options) FormatArguments() (arguments []string) {
 	var answers []string
 	for key, value := range o.Answers {
-		answers = append(answers, key+"="+value)
+		answers = append(answers, key+"="+strings.ReplaceAll(strings.ReplaceAll(value, "%", "%25"), ",", "%2C"))
 	}
 	if len(answers) > 0 {
 		SortStrings(answers)

@@ -15,7 +15,7 @@ const unitSpellings = "kg/kgs/kilo/kilos/kilogram/kilograms/kilogramme/kilogramm
 	"case/cases pack/packs packet/packets pallet/pallets bale/bales bundle/bundles bottle/bottles can/cans tin/tins " +
 	"jerrycan/jerrycans drum/drums bucket/buckets roll/rolls sheet/sheets bar/bars kit/kits set/sets pair/pairs " +
 	"dozen/dozens sachet/sachets tablet/tablets dose/doses vial/vials tube/tubes cup/cups " +
-	"sac/sacs boîte/boîtes/boite/boites saco/sacos caja/cajas caixa/caixas"
+	"sac/sacs boîte/boîtes/boite/boites saco/sacos caja/cajas caixa/caixas usd eur"
 
 var getUnitKeys = sync.OnceValue(func() map[string]string {
 	keys := make(map[string]string, 160)

@@ -65,6 +65,9 @@ func (s *Service) makeEvent(sheet Sheet, before *count.Result, listed *listing, 
 		}
 		added.Answers[key] = value
 	}
+	if !before.MayUseAnswers { // Prepare would not look for a repair of a sheet that counts
+		return added, newRequestError("this sheet has no question and no rejected row, so it takes no answer; send a correction")
+	}
 	file := sheet.computeFileDigest()
 	values := listed.getValues(before.Template, file)
 	maps.Copy(values, added.Answers)
@@ -133,6 +136,13 @@ func DescribeQuestions(result *count.Result) client.Questionnaire {
 	described := client.Questionnaire{Template: result.Template, Questions: []client.TallyQuestion{}}
 	if result.Err != nil {
 		described.Error = result.Err.Error()
+	}
+	for _, row := range result.RejectedRows {
+		converted := client.RejectedRow{Number: row.Number, Problem: row.Problem, Key: row.Key}
+		for _, cell := range row.Cells {
+			converted.Cells = append(converted.Cells, client.RejectedCell(cell))
+		}
+		described.RejectedRows = append(described.RejectedRows, converted)
 	}
 	for _, question := range result.Questions {
 		converted := client.TallyQuestion{Text: question.Text}

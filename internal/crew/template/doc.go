@@ -11,6 +11,6 @@
 //   - ceres/template/TEMPLATE/hint/N: The ID of an answer event. A listing asks every device, so a node that has listed
 //     a template repeats that only once the next hint exists. A lost hint can give a job outdated answers, and
 //     [Answers.Check] then keeps its sheet out of the sum.
-//   - ceres/sheet-input/SHA256: A file that has a question, or that an answer has made an error, so that any device can
+//   - ceres/sheet-input/SHA256: A file that has a question or a rejected row, or that an answer has made an error, so that any device can
 //     count it after the answer. No other file is stored.
 package template

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// MaxArgumentsSize bounds the result of [Service.Prepare], so that a sheet's job has room for other arguments.
+	// MaxArgumentsSize bounds the arguments of [Service.Prepare], so that a sheet's job has room for other arguments.
 	MaxArgumentsSize = 2560
 	// maxCachedTemplateCount bounds the memory of the listings that a service keeps.
 	maxCachedTemplateCount = 256
@@ -82,25 +82,42 @@ func (s *Service) readSheet(sheet Sheet, answers map[string]string) (result *cou
 	return count.ReadSheet(bytes.NewReader(sheet.Content), options)
 }
 
-// Prepare returns the arguments of the job of sheet. A sheet that can need no answer causes no request to the mesh.
-func (s *Service) Prepare(ctx context.Context, sheet Sheet) ([]string, error) {
+// Job is the arguments of a sheet's job, and the outcome that the node's own reading predicts. No total comes from that.
+type Job struct {
+	Arguments []string
+	// Output is nil unless the sheet counts.
+	Output []byte
+	Stderr string
+}
+
+func predictJob(result *count.Result, arguments []string) Job {
+	var output bytes.Buffer
+	if !result.IsCounted() || result.WriteTotals(&output) != nil {
+		return Job{Arguments: arguments}
+	}
+	return Job{arguments, output.Bytes(), result.Report.FormatStderr()}
+}
+
+// Prepare returns the job of sheet. A sheet that can need no answer causes no request to the mesh.
+func (s *Service) Prepare(ctx context.Context, sheet Sheet) (Job, error) {
 	result := s.readSheet(sheet, nil)
 	if !result.MayUseAnswers || result.Template == "" {
-		return result.UsedOptions.FormatArguments(), nil
+		return predictJob(result, result.UsedOptions.FormatArguments()), nil
 	}
 	listed, err := s.getListing(ctx, result.Template)
 	if err != nil {
-		return nil, err
+		return Job{}, err
 	}
 	if answers := listed.getValues(result.Template, sheet.computeFileDigest()); len(answers) > 0 {
 		result = s.readSheet(sheet, answers)
 	}
 	arguments, isWhole := formatArguments(result, sheet)
-	if !isWhole || !result.IsCounted() && len(result.Questions) > 0 {
+	if !isWhole || !result.IsCounted() && len(result.Questions)+len(result.RejectedRows) > 0 {
 		digest := sha256.Sum256(sheet.Content)
 		_, err = s.store.Append(ctx, inputPrefix+hex.EncodeToString(digest[:]), sheet.Content)
+		return Job{Arguments: arguments}, err
 	}
-	return arguments, err
+	return predictJob(result, arguments), nil
 }
 
 // formatArguments omits all answers if they exceed MaxArgumentsSize. The job then asks, and [Service.Ask] explains why.
@@ -141,6 +158,24 @@ func (s *Service) LoadAnswers(ctx context.Context) (*Answers, error) {
 		answers.AddEvent(listed.ID, listed.Value)
 	}
 	return answers, err
+}
+
+// LoadAnswersOf returns the answers about the templates that the arguments of some jobs name. It takes one read for
+// each template, and a listing only after a new hint.
+func (s *Service) LoadAnswersOf(ctx context.Context, argumentLists [][]string) (*Answers, error) {
+	answers := &Answers{byTemplate: map[string]map[scopedKey]*keyHistory{}}
+	for _, arguments := range argumentLists {
+		template := findFlag(arguments, templateFlag)
+		if _, isLoaded := answers.byTemplate[template]; isLoaded || template == "" {
+			continue
+		}
+		listed, err := s.getListing(ctx, template)
+		if err != nil {
+			return nil, err
+		}
+		answers.byTemplate[template] = listed.byTemplate[template]
+	}
+	return answers, nil
 }
 
 func formatHintID(template string, index int) string {

@@ -37,7 +37,8 @@ func askQuestions(t *testing.T, s *Service, sheet Sheet, seen []string, answers 
 // expectAnswers returns the arguments of the sheet's job.
 func expectAnswers(t *testing.T, s *Service, sheet Sheet, expected ...string) []string {
 	t.Helper()
-	arguments, err := s.Prepare(t.Context(), sheet)
+	job, err := s.Prepare(t.Context(), sheet)
+	arguments := job.Arguments
 	var answers []string
 	for key, value := range supply.ParseOptions(arguments).Answers {
 		answers = append(answers, key+"="+value)
@@ -61,9 +62,9 @@ func checkArguments(t *testing.T, s *Service, arguments []string) string {
 func TestCleanSheetNeedsNoMesh(t *testing.T) {
 	mesh := eventtest.NewMesh()
 	mesh.Intercept = func() bool { return false }
-	for _, content := range []string{"site,item,qty,Remarks\nA,x,5,checked\n", "site,item,qty\nA,x,many\n", ""} {
-		if arguments, err := NewService(mesh).Prepare(t.Context(), Sheet{Content: []byte(content), Day: "2027-01-09"}); err != nil || arguments != nil {
-			t.Errorf("%q gave %q, %v; expected no arguments", content, arguments, err)
+	for _, content := range []string{"site,item,qty,Remarks\nA,x,5,checked\n", "site,item\nA,x\n", ""} {
+		if job, err := NewService(mesh).Prepare(t.Context(), Sheet{Content: []byte(content), Day: "2027-01-09"}); err != nil || job.Arguments != nil {
+			t.Errorf("%q gave %q, %v; expected no arguments", content, job.Arguments, err)
 		}
 	}
 }
@@ -177,6 +178,34 @@ func TestAnswerToNoQuestionIsRefused(t *testing.T) {
 		}
 	}
 	expectAnswers(t, s, spoiledSheet)
+}
+
+func TestAnswerAboutAnItemHoldsOnADayWithoutTheOtherItem(t *testing.T) {
+	mesh := eventtest.NewMesh()
+	askQuestions(t, NewService(mesh), Sheet{Content: []byte("site,item,qty\nA,Rice,9\nA,Rice mbovu,5\n")}, nil, "name:ricembovu=skip")
+	job, err := NewService(mesh).Prepare(t.Context(), Sheet{Content: []byte("site,item,qty\nB,Oil,7\nB,Rice mbovu,5\n")})
+	if err != nil || string(job.Output) != supply.OutputHeader+"B,Oil,7,\n" {
+		t.Errorf("the job is %q, %v; expected only the oil", job, err)
+	}
+}
+
+func TestRejectedRowIsRepairedOnAnyDevice(t *testing.T) {
+	mesh, sheet := eventtest.NewMesh(), Sheet{Content: []byte("site,item,qty\nA,x,many\n")}
+	sender, other := NewService(mesh), NewService(mesh)
+	expectAnswers(t, sender, sheet)
+	if _, isStored, err := other.LoadInput(t.Context(), sha256.Sum256(sheet.Content)); !isStored {
+		t.Fatalf("the rejected file is not stored: %v", err)
+	}
+	repair := askQuestions(t, other, sheet, nil).RejectedRows[0].Key + ":3=1,5"
+	seen := askQuestions(t, other, sheet, nil, repair).Seen
+	arguments := expectAnswers(t, sender, sheet, repair)
+	askQuestions(t, other, sheet, seen, "file:repair:2:3=")
+	if answers, err := sender.LoadAnswersOf(t.Context(), [][]string{nil, arguments}); err != nil || answers.Check(arguments) == "" {
+		t.Errorf("the job with the withdrawn repair still follows the answers; error %v", err)
+	}
+	if _, err := other.Ask(t.Context(), Sheet{Content: []byte("site,item,qty\nA,x,5\n")}, []string{repair}, nil); !errors.Is(err, client.CodeInvalidRequest) {
+		t.Errorf("the repair of a sheet that counts gave the error %v; expected an invalid request", err)
+	}
 }
 
 func TestTooManyAnswersAreExplained(t *testing.T) {

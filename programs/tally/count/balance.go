@@ -12,7 +12,8 @@ const maxRoundingError = 2
 
 // resolveStockCard takes the other quantities for movements if there is one column of stock, and an opening balance or
 // an inflow. checkBalance then verifies that in each row. Elsewhere, an opening balance or an outflow is asked about.
-func (h *header) resolveStockCard() {
+// It reports whether the card has an opening balance, with which that check shows that the balance is the stock.
+func (h *header) resolveStockCard() (isBalanceProven bool) {
 	var counts [outflowKind + 1]int
 	for _, c := range h.columns {
 		if c.role == quantityRole && (!c.isAnswered || c.kind == stockKind) {
@@ -30,6 +31,7 @@ func (h *header) resolveStockCard() {
 			c.meaning = meaning{}
 		}
 	}
+	return h.isStockCard && counts[openingKind] > 0
 }
 
 // checkBalance asks about a stock card whose balance is not what the row's movements leave. An outflow may have either sign.

@@ -52,12 +52,14 @@ type quantityKind uint8
 const (
 	plainKind quantityKind = iota
 	stockKind
-	// balanceKind is stock, unless an unlisted column makes it what remains of a target.
+	// balanceKind is stock, unless another column makes it what remains of a target.
 	balanceKind
 	receivedKind
 	// The other kinds are never counted.
 	openingKind
 	outflowKind
+	// targetKind is what is needed or ordered. Its column is ignored.
+	targetKind
 )
 
 func (k quantityKind) isStock() bool { return k == stockKind || k == balanceKind }
@@ -138,7 +140,7 @@ func lookUpTitle(title string) (result meaning, unit string) {
 	if title == "#" {
 		return meaning{role: ignoredRole, check: numberCheck}, ""
 	}
-	if isListed(title, formTitles) || strings.HasPrefix(title, "_submission_") && title != "_submission_time" {
+	if supply.IsListed(title, formTitles) || strings.HasPrefix(title, "_submission_") && title != "_submission_time" {
 		return meaning{role: ignoredRole}, "" // a repeat group has copies of its submission's metadata
 	}
 	if result = lookUpFoldedTitle(foldWord(title)); result.role != unknownRole {
@@ -154,7 +156,7 @@ func lookUpTitle(title string) (result meaning, unit string) {
 func lookUpFoldedTitle(title string) meaning {
 	find := func(title string) meaning {
 		for _, list := range &titleLists {
-			if isListed(title, list.titles) {
+			if supply.IsListed(title, list.titles) {
 				return list.meaning
 			}
 		}
@@ -196,14 +198,14 @@ func (c *column) addHashtag(hashtag string) {
 	}), "+")
 	var tagged meaning
 	for _, list := range &hashtagLists {
-		if isListed(name, list.hashtags) {
+		if supply.IsListed(name, list.hashtags) {
 			tagged = list.meaning
 		}
 	}
 	switch titled := c.listed; {
 	case name == "":
 	// The standard defines #value as money, and a bare #item can tag any property of an item, so the title decides.
-	case titled.role == quantityRole && isListed(name, "value item output indicator indicator+num"),
+	case titled.role == quantityRole && supply.IsListed(name, "value item output indicator indicator+num"),
 		titled.role == unitRole && name == "item", titled.role == siteRole && tagged.role == areaRole:
 	case titled.role == quantityRole && tagged.role == quantityRole && (titled.kind == plainKind || tagged.kind == plainKind):
 		c.listed.kind = max(titled.kind, tagged.kind)

@@ -34,11 +34,13 @@ type Result struct {
 	Questions []supply.Question
 	// UsedOptions is the part of the options that the result depends on.
 	UsedOptions supply.Options
-	// MayUseAnswers is set unless the sheet has no question, and no column whose answer could matter without one.
+	// MayUseAnswers is set unless the sheet has no question or rejected row, and no column or name whose answer could matter without one.
 	MayUseAnswers bool
 	// Err is nil while a question is open, because the answer may remove its cause.
-	Err    error
-	Report supply.Report
+	Err error
+	// RejectedRows has the rows that Err names, if answers can repair them.
+	RejectedRows []RejectedRow
+	Report       supply.Report
 
 	sums *accumulator
 	mark decimalMark
@@ -58,10 +60,10 @@ func ReadSheet(input io.Reader, options supply.Options) *Result {
 	}
 	result := &Result{
 		Template: t.template, Questions: t.listQuestions(), UsedOptions: t.usedOptions,
-		MayUseAnswers: t.mayUseAnswers || len(t.questions) > 0,
+		MayUseAnswers: t.mayUseAnswers || len(t.questions)+len(t.rejectedRows) > 0,
 	}
 	if t.openCount == 0 && err != nil {
-		result.Err = err
+		result.Err, result.RejectedRows = err, t.rejectedRows
 	} else if t.openCount == 0 {
 		result.Report, result.sums, result.mark = t.makeReport(), t.sums, t.mark
 	}

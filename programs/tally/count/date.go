@@ -31,17 +31,18 @@ const (
 	yearlessDate
 )
 
-// placeholderYear is a leap year.
-const placeholderYear = 2000
+// placeholderYear is a leap year that no sheet has.
+const placeholderYear = 1904
 
-// monthNames has the English, French, Spanish and Portuguese names and abbreviations of each month.
+// monthNames has the English, French, Spanish, Portuguese, Russian and Ukrainian names and abbreviations of each month.
 //
 //nolint:misspell // These are not all English.
 var monthNames = [...]string{
-	"jan january janv janvier ene enero janeiro", "feb february fev fevr fevrier febrero fevereiro", "mar march mars marzo marco",
-	"apr april avr avril abr abril", "may mai mayo maio", "jun june juin junio junho", "jul july juil juillet julio julho",
-	"aug august aout ago agosto", "sep sept september septembre septiembre setembro", "oct october octobre octubre outubro",
-	"nov november novembre noviembre novembro", "dec december decembre dic diciembre dez dezembro",
+	"jan january janv janvier ene enero janeiro января січня", "feb february fev fevr fevrier febrero fevereiro февраля лютого",
+	"mar march mars marzo marco марта березня", "apr april avr avril abr abril апреля квітня", "may mai mayo maio мая травня",
+	"jun june juin junio junho июня червня", "jul july juil juillet julio julho июля липня", "aug august aout ago agosto августа серпня",
+	"sep sept september septembre septiembre setembro сентября вересня", "oct october octobre octubre outubro октября жовтня",
+	"nov november novembre noviembre novembro ноября листопада", "dec december decembre dic diciembre dez dezembro декабря грудня",
 }
 
 const weekdays = "mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday"
@@ -51,7 +52,7 @@ const weekdays = "mon tue wed thu fri sat sun monday tuesday wednesday thursday 
 //go:noinline
 func findMonth(word string) int {
 	for index, names := range &monthNames {
-		if len(word) >= len("jan") && isListed(word, names) {
+		if len(word) >= len("jan") && supply.IsListed(word, names) {
 			return index + 1
 		}
 	}
@@ -76,12 +77,12 @@ func parseDate(text string, isExpiry bool) (writtenDate, dateForm) {
 	}
 	var numbers [3]int
 	count, month := 0, 0
-	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+	for word, remainingText := supply.CutWord(text); word != ""; word, remainingText = supply.CutWord(remainingText) {
 		if number, err := strconv.Atoi(word); err == nil && count < len(numbers) {
 			numbers[count], count = number, count+1
 		} else if word = foldWord(word); month == 0 && findMonth(word) != 0 {
 			month = findMonth(word)
-		} else if !isListed(word, "st nd rd th de of") && !isListed(word, weekdays) {
+		} else if !supply.IsListed(word, "st nd rd th de of") && !supply.IsListed(word, weekdays) {
 			return writtenDate{}, invalidDate
 		}
 	}
@@ -147,12 +148,14 @@ func getPreviousDay(date int32) int32 {
 	return encodeDate(year, int(month), day)
 }
 
-// formatDate returns YYYY-MM-DD, or "" for 0.
+// formatDate returns YYYY-MM-DD, --MM-DD for a date without a year, or "" for 0.
 //
 //go:noinline
 func formatDate(date int32) string {
 	if date == 0 {
 		return ""
+	} else if date/10000 == placeholderYear {
+		return fmt.Sprintf("--%02d-%02d", date/100%100, date%100)
 	}
 	return fmt.Sprintf("%04d-%02d-%02d", date/10000, date/100%100, date%100)
 }

@@ -62,7 +62,7 @@ func (d *dateChecker) addTitle(text string) {
 		}
 		earliest := min(date[dayFirst], date[monthFirst])
 		d.latest = getLaterDate(d.latest, writtenDate{earliest, earliest})
-		if label, _ := cutWord(text); !strings.EqualFold(label, "exported") {
+		if label, _ := supply.CutWord(text); !strings.EqualFold(label, "exported") {
 			d.title = getLaterDate(d.title, date)
 		}
 	}
@@ -85,17 +85,22 @@ func (t *table) readDateCell(h *header, row *sheet.Row, index int, text string, 
 	if text != c.lastText && (c.lastText == "" || !isDittoMark(text)) {
 		date, form := parseDate(text[:min(len(text), maxCellSize)], c.role == expiryRole)
 		switch {
+		case form == yearlessDate && t.getDay() == 0 && h.indexes[expiryRole] < 0 && t.submissions == nil:
+			// Such dates only tell rows apart, and the report has them for the day that the sheet is assigned to.
 		case form == yearlessDate && t.getDay() == 0:
 			return fmt.Errorf("the date %q has no year; write it in full, or name the sheet's day with the argument --for-day=YYYY-MM-DD",
 				text)
 		case form == yearlessDate:
+			date = writtenDate{moveToNearestYear(date[dayFirst], t.dates.day), moveToNearestYear(date[monthFirst], t.dates.day)}
+			if isRecent(date[dayFirst], t.dates.day) || isRecent(date[monthFirst], t.dates.day) {
+				break
+			}
 			_, err := t.askOrRefuse(fmt.Sprintf("Row %d has the date %q, without a year. Which year is meant?", row.Number,
 				text), "Another year",
 				makeChoices("year", "nearest", "The one in which that date is nearest to the sheet's day")...)
 			if err != nil {
 				return err
 			}
-			date = writtenDate{moveToNearestYear(date[dayFirst], t.dates.day), moveToNearestYear(date[monthFirst], t.dates.day)}
 		case form == invalidDate && c.isAnswered:
 			return fmt.Errorf("%s has %.40q, which is no complete date; write it like 2027-01-31", h.describeColumn(index), text)
 		case form == invalidDate:
@@ -113,6 +118,11 @@ func (t *table) readDateCell(h *header, row *sheet.Row, index int, text string, 
 		r.date = c.lastDate
 	}
 	return nil
+}
+
+// isRecent reports whether date is in the month of day or the previous one, and not after day.
+func isRecent(date, day int32) bool {
+	return date != 0 && date <= day && (day/10000-date/10000)*12+day/100%100-date/100%100 <= 1
 }
 
 // moveToNearestYear takes a date of placeholderYear, or 0.

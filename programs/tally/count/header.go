@@ -235,16 +235,16 @@ func (h *header) resolveRoles(a *asker, hasTitleSite bool) {
 			c.keyPart += "-" + strconv.Itoa(count)
 		}
 		c.applyAnswer(a)
-		hasUnlistedColumn = hasUnlistedColumn || c.listed.role == unknownRole && c.title != ""
+		hasUnlistedColumn = hasUnlistedColumn || c.listed.role == unknownRole && c.title != "" || c.listed.kind == targetKind
 		a.mayUseAnswers = a.mayUseAnswers || c.listed.role == unknownRole && !c.isOutsideTemplate || c.role == statusRole
 	}
-	h.resolveStockCard()
+	isBalanceProven := h.resolveStockCard()
 	targetRole := unknownRole
 	for index := range h.columns {
 		switch c := &h.columns[index]; {
 		case c.role == siteRole && hasTitleSite && !c.isAnswered && !strings.EqualFold(c.title, "site"):
 			c.raiseDoubt("A title row also names a site.")
-		case c.kind == balanceKind && hasUnlistedColumn:
+		case c.kind == balanceKind && hasUnlistedColumn && !isBalanceProven:
 			c.raiseDoubt("It may be the stock, or what is still missing.")
 		case c.role == siteRole, c.role == itemRole, c.role == unitRole:
 			targetRole = c.role

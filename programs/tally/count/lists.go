@@ -3,7 +3,6 @@ package count
 import (
 	"strings"
 	"sync"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -36,10 +35,10 @@ var titleLists = [...]struct {
 	{meaning{role: otherChoiceRole}, "itemother unitother siteother specifyother"},
 	{meaning{role: areaRole, check: nameCheck}, areaTitleList + " admin1 admin2 admin3 sitecode pcode"},
 	{meaning{role: lotRole, check: codeCheck}, "batch batchno batchnumber lot lotno lotnumber lote itemcode productcode sku"},
-	{meaning{role: lotRole, check: nameCheck}, "shelf bin binlocation supplier donor jobid fournisseur proveedor"},
+	{meaning{role: lotRole, check: nameCheck}, "shelf bin binlocation supplier donor organization organisation organizacion brand marque jobid fournisseur proveedor"},
 	{meaning{role: referenceRole, check: codeCheck}, "waybill waybillno waybillnumber wbno deliverynote deliverynoteno bondelivraison"},
 	{meaning{role: referenceRole, kind: receivedKind, check: codeCheck}, "grn grnno receiptno"},
-	{meaning{role: dateRole}, "date countdate datecounted fecha data التاريخ дата"},
+	{meaning{role: dateRole}, "date countdate datecounted observationdate datedobservation fechadeobservacion tarehe fecha data التاريخ дата"},
 	{meaning{role: dateRole, kind: receivedKind}, "datereceived deliverydate datedelivered"},
 	{meaning{role: timeRole}, "start end today timestamp submissiontime submissiondate"},
 	{meaning{role: expiryRole}, "expiry expirydate expirationdate expdate bestbefore useby datedeperemption " +
@@ -48,8 +47,13 @@ var titleLists = [...]struct {
 	{meaning{role: noteRole}, "note notes remark remarks comment comments observations remarques commentaires notas " +
 		"observaciones observacoes ملاحظات примечание примітка"},
 	{meaning{role: submissionRole}, "uuid instanceid metainstanceid"},
-	{meaning{role: ignoredRole, check: nameCheck}, "username deviceid other2 other3 other4 other5"},
-	{meaning{role: ignoredRole, check: numberCheck}, "other no sn slno srno line price unitprice unitcost latitude longitude"},
+	{meaning{role: ignoredRole, check: nameCheck}, "username deviceid other2 other3 other4 other5 driver enumerator enqueteur " +
+		"enteredby recordedby incharge"},
+	{meaning{role: ignoredRole, check: codeCheck}, "truckno vehicleno vehicleref platenumber gridref projectref projectcode fundingref"},
+	{meaning{role: ignoredRole, kind: targetKind, check: numberCheck}, "target targetstock needed quantityneeded qtyneeded " +
+		"reorderlevel minimumstock minstock qtytoorder quantitytoorder"},
+	{meaning{role: ignoredRole, check: numberCheck}, "other no sn slno srno line price unitprice unitcost priceunit costitem totalprice totalcost " +
+		"daystoexpiry leadtime familycount latitude longitude"},
 	{meaning{role: ignoredRole, check: categoryCheck}, "category type sector cluster"},
 }
 
@@ -93,9 +97,9 @@ var (
 	// usableStatuses and harmlessNotes let a row count. receivedStatuses do so in a sheet of deliveries.
 	usableStatuses   = newWordSet("ok good goodcondition ingoodcondition usable instock available approved validationstatusapproved")
 	receivedStatuses = newWordSet("received delivered arrived")
-	harmlessNotes    = newWordSet("ok good goodcondition checked counted verified")
+	harmlessNotes    = newWordSet("ok good goodcondition checked counted verified dry nochange low lowstock runninglow moreneeded notdamaged")
 	categories       = newWordSet("food fooditems nonfooditems nfi nfis hygiene wash sanitation shelter health medical " +
-		"medicines nutrition education protection logistics")
+		"medicines nutrition education protection logistics grains cereals pulses clothing bedding household tools equipment fuel water")
 	// labels precede a name or a date, in a title or below the rows.
 	labels = newWordSet("date countdate reportdate source exported signature signed name storekeeper supervisor " +
 		"countedby preparedby checkedby verifiedby approvedby receivedby signedby firma fecha assinatura")
@@ -113,6 +117,9 @@ var (
 	partWords = newWordSet("including incl dont")
 	// sumWords may label a total, and may start a name. They only raise a question.
 	sumWords = newWordSet("all both whole entire overall average aggregate combined consolidated soma suma somme jumla")
+	// siteWords make a name that of one site, unless its quantities are very near a sum of other sites.
+	siteWords = newWordSet("camp school clinic hospital church mosque temple stadium market village warehouse depot store shelter " +
+		"center centre post port airport bridge north south east west upper lower ecole eglise escuela iglesia escola igreja")
 	// warningWords raise a question where any other word passes as a name: of a site, an area or a lot.
 	warningWords = newWordSet("expired damage damaged spoiled spoilt rotten wet broken destroyed lost loss losses missing stolen " +
 		"unusable flooded mouldy moldy infested contaminated quarantine discarded reserved allocated promised pledged awaiting route not write " +
@@ -154,7 +161,7 @@ func (s wordSet) hasCell(text string) bool {
 
 // hasWordOf reports whether any word of text is listed.
 func (s wordSet) hasWordOf(text string) bool {
-	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+	for word, remainingText := supply.CutWord(text); word != ""; word, remainingText = supply.CutWord(remainingText) {
 		if len(word) > 1 && s.hasCell(word) {
 			return true
 		}
@@ -177,52 +184,12 @@ func foldWord(text string) string {
 	}, norm.NFD.String(folded))
 }
 
-// cutWord returns the first run of letters or of digits, or "".
-func cutWord(text string) (word, remainingText string) {
-	start, isNumber := -1, false
-	for index, character := range text {
-		isDigit := character >= '0' && character <= '9'
-		isInWord := isDigit || character|0x20 >= 'a' && character|0x20 <= 'z'
-		if character > unicode.MaxASCII {
-			isDigit = unicode.IsDigit(character)
-			isInWord = isDigit || unicode.IsLetter(character) || unicode.IsMark(character)
-		}
-		if start >= 0 && (!isInWord || isDigit != isNumber) {
-			return text[start:index], text[index:]
-		}
-		if start < 0 && isInWord {
-			start, isNumber = index, isDigit
-		}
-	}
-	if start < 0 {
-		return "", ""
-	}
-	return text[start:], ""
-}
-
 //go:noinline
 func splitWords(text string) (words []string) {
-	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+	for word, remainingText := supply.CutWord(text); word != ""; word, remainingText = supply.CutWord(remainingText) {
 		words = append(words, word)
 	}
 	return words
-}
-
-// isListed reports whether word is an entry of a list with single spaces. It suits the few lookups of a header.
-//
-//go:noinline
-func isListed(word, list string) bool {
-	for offset := 0; word != ""; offset++ {
-		index := strings.Index(list[offset:], word)
-		if index < 0 {
-			return false
-		}
-		offset += index
-		if end := offset + len(word); (offset == 0 || list[offset-1] == ' ') && (end == len(list) || list[end] == ' ') {
-			return true
-		}
-	}
-	return false
 }
 
 // isBlank reports whether a cell is empty or says so.

@@ -13,6 +13,7 @@ type logDigests struct {
 	prefixes [maxNewRowCount + 1][2]supply.Digest
 	// firstPrefixes keeps the digests that the ring has before it wraps.
 	firstPrefixes [maxNewRowCount + 1][2]supply.Digest
+	rows          [2][]uint32 // as Report.RowDigests
 	rowCount      int
 }
 
@@ -25,9 +26,12 @@ func addDigests(digests [2]supply.Digest, r *record) [2]supply.Digest {
 }
 
 func (d *logDigests) addUndatedRow(r *record) {
-	previous := d.prefixes[d.rowCount%len(d.prefixes)]
+	prefix := d.prefixes[d.rowCount%len(d.prefixes)]
+	for mark, digest := range addDigests([2]supply.Digest{}, r) {
+		prefix[mark], d.rows[mark] = prefix[mark]+digest, supply.InsertRowDigest(d.rows[mark], digest)
+	}
 	d.rowCount++
-	d.prefixes[d.rowCount%len(d.prefixes)] = addDigests(previous, r)
+	d.prefixes[d.rowCount%len(d.prefixes)] = prefix
 	if d.rowCount <= maxNewRowCount {
 		d.firstPrefixes[d.rowCount] = d.prefixes[d.rowCount]
 	}

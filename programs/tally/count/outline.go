@@ -100,7 +100,7 @@ func findLabelledSite(text string) string {
 		return ""
 	}
 	for _, word := range splitWords(site) {
-		if folded := foldWord(word); findMonth(folded) != 0 || isListed(folded, "stock count inventory report date") {
+		if folded := foldWord(word); findMonth(folded) != 0 || supply.IsListed(folded, "stock count inventory report date") {
 			return ""
 		}
 	}
@@ -128,8 +128,9 @@ func listUnknownWords(text string) (unknownWords []string) {
 	for index, word := range words {
 		word = foldWord(word)
 		isNumber := supply.AreDigits(word) && (word == "00" || !strings.HasSuffix(word, "000")) // 000 and 1000 may be a scale
-		isName := len(words) == 2 && index == 0 && strings.EqualFold(words[1], "report") && !warningWords()[word]
-		if !isNumber && !isName && !headingWords()[word] && findMonth(word) == 0 && !isListed(word, weekdays) {
+		// "Beira report", "Sofala Province"
+		isName := len(words) == 2 && (strings.EqualFold(words[1], "report") && index == 0 || areaTitles.hasCell(words[1])) && !warningWords()[word]
+		if !isNumber && !isName && !headingWords()[word] && findMonth(word) == 0 && !supply.IsListed(word, weekdays) {
 			unknownWords = append(unknownWords, word)
 		}
 	}
@@ -214,7 +215,7 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 		// A merged site extends into the row, and a form can have line numbers and formulas in rows that nobody has filled.
 		isPrefilled := index < len(h.columns) && h.columns[index].role > itemRole && parseQuantity(text).isNumber() &&
 			r.name.Item == ""
-		if word, _ := cutWord(text); word != "" && !row.GetProperties(index).IsMerged && !isPrefilled {
+		if word, _ := supply.CutWord(text); word != "" && !row.GetProperties(index).IsMerged && !isPrefilled {
 			texts = append(texts, text)
 		}
 	}

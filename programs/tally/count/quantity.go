@@ -137,7 +137,8 @@ type markDetector struct {
 	ambiguous cellReference
 }
 
-func (d *markDetector) addEvidence(quantity writtenQuantity, text string, rowNumber int) {
+// addEvidence reports whether it has kept the quantity.
+func (d *markDetector) addEvidence(quantity *writtenQuantity, text string, rowNumber int) bool {
 	var evidence *cellReference
 	switch {
 	case !quantity.isValid[decimalPoint]:
@@ -147,9 +148,11 @@ func (d *markDetector) addEvidence(quantity writtenQuantity, text string, rowNum
 	case quantity.values[decimalPoint] != quantity.values[decimalComma]:
 		evidence = &d.ambiguous
 	}
-	if evidence != nil && evidence.rowNumber == 0 {
-		*evidence = cellReference{strings.Clone(text), rowNumber}
+	if evidence == nil || evidence.rowNumber != 0 {
+		return false
 	}
+	*evidence = cellReference{strings.Clone(text), rowNumber}
+	return true
 }
 
 func (d *markDetector) getDecimalMark() (decimalMark, error) {

@@ -51,7 +51,7 @@ func (a *asker) getAnswer(key string) string {
 func (a *asker) ask(text string, choices ...supply.Choice) string {
 	chosenIndex := -1
 	for index, choice := range choices {
-		if a.options.Answers[choice.Key] == choice.Value &&
+		if choice.Value != "" && a.options.Answers[choice.Key] == choice.Value &&
 			(chosenIndex < 0 || strings.HasPrefix(choice.Key, supply.FileKeyPrefix)) {
 			chosenIndex = index
 		}

@@ -40,7 +40,7 @@ func (s *referenceSet) listReferences() []string {
 
 // hashReference covers only the numbers, because "WB-17" may be "17". A collision only causes a question.
 func hashReference(text string) (hash uint64) {
-	for word, remainingText := cutWord(strings.TrimSuffix(text, ".0")); word != ""; word, remainingText = cutWord(remainingText) {
+	for word, remainingText := supply.CutWord(strings.TrimSuffix(text, ".0")); word != ""; word, remainingText = supply.CutWord(remainingText) {
 		if startsWithNumber(word) {
 			hash = extendHash(hash, strings.TrimLeft(word, "0"))
 		}

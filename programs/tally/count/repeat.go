@@ -43,7 +43,7 @@ type repeatChecker struct {
 func (c *repeatChecker) addIdentifier(hash uint64, rowNumber int) (int32, error) {
 	c.identifierCount++
 	if c.identifierCount > maxIdentifierCount {
-		return 0, fmt.Errorf("more than %d submissions or batches; split the file", maxIdentifierCount)
+		return 0, fmt.Errorf("more than %d submissions or batches; %w", maxIdentifierCount, errSplitFile)
 	}
 	return c.rows.addRow(hash, rowNumber), nil
 }

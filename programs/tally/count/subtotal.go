@@ -19,19 +19,24 @@ type sumEvidence struct {
 	firstRowNumber      int32
 	// nearCount groups may be a miscalculated sum. nearScore adds up the scoreNearSum of those and of the sums.
 	nearCount, nearScore int32
+	// comparedCount counts the groups whose item has two other sites, and shapedCount those of them that hasTotalShape.
+	comparedCount, shapedCount int32
 }
 
 // minNearScore is the nearScore from which a site may be a total although no group is an exact sum.
 const minNearScore = 3
 
-// rowGaps counts the gaps between counted rows, such as blank rows.
-type rowGaps struct{ count, lastRowNumber, rowNumberAfterGap int32 }
+// rowGaps counts the gaps between counted rows of two sites, such as blank rows.
+type rowGaps struct {
+	count, lastRowNumber, rowNumberAfterGap int32
+	lastSite                                *term
+}
 
-func (g *rowGaps) addRow(rowNumber int32) {
-	if g.lastRowNumber != 0 && rowNumber > g.lastRowNumber+1 {
+func (g *rowGaps) addRow(rowNumber int32, site *term) {
+	if g.lastRowNumber != 0 && rowNumber > g.lastRowNumber+1 && site != g.lastSite {
 		g.count, g.rowNumberAfterGap = g.count+1, rowNumber
 	}
-	g.lastRowNumber = rowNumber
+	g.lastRowNumber, g.lastSite = rowNumber, site
 }
 
 // separatesGroup reports whether the only gap lies between target and all parts.
@@ -82,7 +87,22 @@ func countSummedParts(quantity, sum supply.Quantity, parts []*group, mark decima
 	return 0
 }
 
-// askAboutUnlabelledTotals asks about each site whose quantities are sums of other sites' quantities, whatever its name.
+// hasTotalShape reports whether the first or last of an item's groups may be a miscalculated total of the others.
+// The bounds are narrower where more real sites would meet them; journal/tally-unknown-names.md has the rates.
+func hasTotalShape(index, groupCount int, quantity, othersSum supply.Quantity, isOnlyItem bool) bool {
+	if index == groupCount-1 && (groupCount > 3 || !isOnlyItem) {
+		return quantity >= othersSum/2
+	}
+	return (index == 0 || index == groupCount-1) && max(quantity-othersSum, othersSum-quantity) <= othersSum/5
+}
+
+// isSiteName reports whether a name says that it is one site, as "Camp 7", "C" and "Hilltop School" do.
+func isSiteName(name string) bool {
+	return trimOrdinal(name) != name || siteWords.hasWordOf(name)
+}
+
+// askAboutUnlabelledTotals asks about each site whose quantities are sums of other sites' quantities, whatever its name,
+// and about the site of the first or last row if its quantities have the shape of totals.
 func (t *table) askAboutUnlabelledTotals() {
 	if len(t.sums.sites.terms) < 2 {
 		return
@@ -96,7 +116,7 @@ func (t *table) askAboutUnlabelledTotals() {
 			itemGroups = append(itemGroups, current)
 		}
 		if index+1 == len(groups) || groups[index+1].item != current.item || groups[index+1].unit != current.unit {
-			addSumEvidence(evidence, itemGroups, t.mark, t.gaps)
+			addSumEvidence(evidence, itemGroups, t.mark, t.gaps, len(itemGroups) == len(groups))
 			itemGroups = itemGroups[:0]
 		}
 	}
@@ -107,23 +127,33 @@ func (t *table) askAboutUnlabelledTotals() {
 		matchCount := e.sumCount + e.nearCount + e.copyCount
 		isTotal := e.sumCount > 0 && matchCount == e.groupCount || e.sumCount > 1 && 2*e.sumCount > e.groupCount ||
 			e.nearScore >= minNearScore && matchCount+min(matchCount, e.ownItemCount) == e.groupCount
-		if site := t.sums.sites.terms[index]; isTotal && !site.isAsked {
+		switch site := t.sums.sites.terms[index]; {
+		case site.isAsked:
+		case isTotal:
 			t.askAboutName(site, siteRole,
 				fmt.Sprintf("In row %d, the quantity of %.60q is the sum of other sites, or nearly so.", e.firstRowNumber,
 					site.spelling))
+		case e.shapedCount > e.ownItemCount && 4*e.shapedCount >= 3*e.comparedCount &&
+			(site == t.gaps.lastSite || site == t.sums.groups[0].site) && !isSiteName(site.spelling):
+			t.askAboutName(site, siteRole, fmt.Sprintf("%.60q has more than each other site, as a total of them would.", site.spelling))
 		}
 	}
 }
 
 // addSumEvidence takes the groups of one item and unit in row order. A total
 // follows its parts, or is first and precedes them, or is the sum of all others.
-func addSumEvidence(evidence []sumEvidence, groups []*group, mark decimalMark, gaps rowGaps) {
+func addSumEvidence(evidence []sumEvidence, groups []*group, mark decimalMark, gaps rowGaps, isOnlyItem bool) {
 	if len(groups) == 1 {
 		evidence[groups[0].site.index].ownItemCount++
 	}
 	var total, precedingTotal, largest supply.Quantity
-	isFirstASum := false
+	isFirstASum, largestCount := false, 0
 	for index, current := range groups {
+		if current.totals[mark] > largest {
+			largestCount = 1
+		} else if current.totals[mark] == largest {
+			largestCount++
+		}
 		total, largest = total+current.totals[mark], max(largest, current.totals[mark])
 		isFirstASum = isFirstASum || index > 1 && total == 2*groups[0].totals[mark]
 	}
@@ -131,6 +161,12 @@ func addSumEvidence(evidence []sumEvidence, groups []*group, mark decimalMark, g
 		quantity := current.totals[mark]
 		if quantity == largest && len(groups) > 1 && (index == 0 || index == len(groups)-1) {
 			evidence[current.site.index].largestCount++
+		}
+		if e := &evidence[current.site.index]; len(groups) > 2 {
+			e.comparedCount++
+			if quantity == largest && largestCount == 1 && hasTotalShape(index, len(groups), quantity, total-quantity, isOnlyItem) {
+				e.shapedCount++
+			}
 		}
 		isSum := index > 1 && quantity == precedingTotal || index == 0 && isFirstASum || len(groups) > 2 && 2*quantity == total
 		isCopy := index < 2 && len(groups) > 1 && quantity == groups[1-index].totals[mark]

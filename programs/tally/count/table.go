@@ -32,6 +32,9 @@ type table struct {
 	formulas sheet.CountedCells
 	// rowErrors has the errors that do not affect later rows.
 	rowErrors []error
+	// repairs is by row number. markRows has the rows that marks has taken as evidence.
+	repairs                map[int][]cellRepair
+	rejectedRows, markRows []RejectedRow
 	// submissions is set for a KoboToolbox repeat group.
 	submissions *submissionIndex
 
@@ -50,7 +53,7 @@ type table struct {
 }
 
 func newTable(options supply.Options) (*table, error) {
-	t := &table{sums: newAccumulator(), areas: map[string][]areaReference{}}
+	t := &table{sums: newAccumulator(), areas: map[string][]areaReference{}, repairs: parseRepairs(options.Answers)}
 	t.asker = asker{options: options, usedOptions: supply.Options{Answers: map[string]string{}}, askedKeys: map[string]bool{}}
 	if options.Day != "" {
 		date, form := parseDate(options.Day, false)
@@ -65,8 +68,13 @@ func newTable(options supply.Options) (*table, error) {
 func (t *table) countRows(rows sheet.Reader) (err error) {
 	for err == nil && len(t.rowErrors) < maxRowErrorCount && t.openCount < maxQuestionCount {
 		var row *sheet.Row
-		if row, err = rows.ReadRow(); err == nil {
-			if err = t.addRow(row); err != nil {
+		if row, err = rows.ReadRow(); err == nil && t.repairs != nil && row.Number > t.header.rowNumber {
+			row = t.repairRow(row)
+		}
+		if err == nil && row != nil {
+			if err = t.addRow(row); err != nil && len(t.rowErrors) == 0 && !errors.Is(err, errSplitFile) {
+				err = t.rejectRow(row, err)
+			} else if err != nil {
 				err = fmt.Errorf("row %d: %w", row.Number, err)
 			}
 		}
@@ -88,6 +96,7 @@ func (t *table) countRows(rows sheet.Reader) (err error) {
 // checkSheet raises the errors and questions that only the whole sheet shows.
 func (t *table) checkSheet() (err error) {
 	if t.mark, err = t.marks.getDecimalMark(); err != nil {
+		t.rejectMarkRows(err)
 		return err
 	}
 	if t.log.rowCount > 1 && t.header.getKind() == plainKind {
@@ -110,6 +119,7 @@ func (t *table) checkSheet() (err error) {
 	// An answer can change which rows count, so these questions come last.
 	if t.openCount == 0 {
 		t.askAboutUnlabelledTotals()
+		t.askAboutQualifiedItems()
 	}
 	if t.openCount > 0 {
 		return nil
@@ -274,7 +284,7 @@ func (t *table) addRecord(row *sheet.Row, r *record) error {
 		if err == nil && reason == noReason {
 			return t.countRecord(row, r)
 		} else if err != nil {
-			t.rowErrors = append(t.rowErrors, fmt.Errorf("row %d: %w", row.Number, err))
+			t.rowErrors = append(t.rowErrors, t.rejectRow(row, err))
 			return t.sums.checkLimits()
 		}
 	}
@@ -332,8 +342,10 @@ func (t *table) countRecord(row *sheet.Row, r *record) error {
 	if isRepeat {
 		t.omissions.addRow(repeatReason, row)
 	} else if err == nil {
-		t.gaps.addRow(int32(row.Number))
-		t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
+		t.gaps.addRow(int32(row.Number), r.key.site)
+		if t.marks.addEvidence(&r.quantity, r.quantityText, row.Number) {
+			t.markRows = append(t.markRows, t.describeRow(row, nil))
+		}
 		t.dates.addCountedRow(r)
 		t.references.addReference(r.reference, r.isReceipt)
 		if r.date[dayFirst] == 0 && t.hasDeliveryRows() {
@@ -378,7 +390,7 @@ func (t *table) makeReport() supply.Report {
 		Omissions: t.omissions.listOmissions()}
 	report.EarlierDigest = t.log.earlier[t.mark]
 	if report.References == nil {
-		report.PartialDigests = t.log.listPartialDigests(t.mark)
+		report.PartialDigests, report.RowDigests = t.log.listPartialDigests(t.mark), t.log.rows[t.mark]
 	}
 	report.FirstDate, report.LastDate, report.EarliestExpiry = t.dates.formatRange()
 	if arguments := (supply.Options{Answers: t.usedOptions.Answers}).FormatArguments(); len(arguments) > 0 {

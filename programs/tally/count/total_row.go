@@ -23,7 +23,7 @@ const (
 
 // isDoubtfulName tests a name without a totalWord.
 func (t *table) isDoubtfulName(text string, target role) bool {
-	first, rest := cutWord(text)
+	first, rest := supply.CutWord(text)
 	if target == siteRole {
 		index := strings.LastIndexAny(text, "+&") // "North + South"
 		isCombined := index > 0 && t.sums.sites.byFolded[supply.FoldName(text[index+1:])] != nil
@@ -31,7 +31,7 @@ func (t *table) isDoubtfulName(text string, target role) bool {
 			first == text && (otherCells.hasCell(text) || areaTitles.hasCell(text))
 	}
 	// "- wet" and "of which wet" are a part of the row above, and "Rice (wet)" is not for use. "Wet wipes" is an item.
-	second, _ := cutWord(rest)
+	second, _ := supply.CutWord(rest)
 	qualifierIndex := max(strings.LastIndexAny(text, "(,"), strings.LastIndex(text, " - "))
 	return sumWords.hasCell(first) && (second == "" || isListedUnit(rest)) ||
 		second == "" && (otherCells.hasCell(text) || warningWords.hasCell(text)) ||
@@ -41,7 +41,7 @@ func (t *table) isDoubtfulName(text string, target role) bool {
 
 // classifyName returns the class of text, and the site or item of a label such as "Total rice".
 func (t *table) classifyName(text string, target role) (class nameClass, subject *term) {
-	first, _ := cutWord(text)
+	first, _ := supply.CutWord(text)
 	class = doubtfulName
 	if !totalWords.hasWordOf(text) {
 		if !t.isDoubtfulName(text, target) {
@@ -145,9 +145,12 @@ func (t *table) isNameExcluded(name *term, target role, rowNumber int) bool {
 	return name.isExcluded
 }
 
-func (t *table) askAboutName(name *term, target role, observation string) {
-	name.isAsked = true
-	name.isExcluded = t.ask(fmt.Sprintf("%s Is that the name of one %s?", observation, roleNames[target]),
-		makeChoices(getNameKey(name.spelling), countValue, "Yes, count its rows",
-			skipValue, "No, it is a total of other rows, or goods that are not on hand: leave out its rows")...) == skipValue
+func (t *table) askAboutName(name *term, target role, observation string, otherChoices ...supply.Choice) {
+	question := " Is that the name of one site?"
+	if target == itemRole {
+		question = " Is that an item of its own, which can be used?"
+	}
+	choices := makeChoices(getNameKey(name.spelling), countValue, "Yes, count its rows",
+		skipValue, "No, it is a total of other rows, or goods that are spoiled or not on hand: leave out its rows")
+	name.isAsked, name.isExcluded = true, t.ask(observation+question, append(choices, otherChoices...)...) == skipValue
 }

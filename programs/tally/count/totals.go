@@ -1,6 +1,7 @@
 package count
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -19,6 +20,9 @@ const (
 	// indexBits is enough for the index of a term within maxTermsSize.
 	indexBits = 20
 )
+
+// errSplitFile ends the errors about a limit, which no repair of a row removes.
+var errSplitFile = errors.New("split the file")
 
 // term is a site, item or unit. Many groups share one.
 type term struct {
@@ -113,9 +117,9 @@ func (a *accumulator) addQuantity(target *group, quantity *writtenQuantity) erro
 func (a *accumulator) checkLimits() error {
 	switch {
 	case len(a.groups) > maxGroupCount:
-		return fmt.Errorf("more than %d combinations of site, item and unit; split the file", maxGroupCount)
+		return fmt.Errorf("more than %d combinations of site, item and unit; %w", maxGroupCount, errSplitFile)
 	case a.termsSize > maxTermsSize:
-		return fmt.Errorf("the distinct names need more than %d MiB; split the file", maxTermsSize>>20)
+		return fmt.Errorf("the distinct names need more than %d MiB; %w", maxTermsSize>>20, errSplitFile)
 	}
 	return nil
 }

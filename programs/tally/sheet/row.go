@@ -76,20 +76,32 @@ func (r *Row) GetProperties(index int) CellProperties {
 	return r.properties[index]
 }
 
+// ReplaceText returns a copy of the row in which a cell is plain text.
+func (r *Row) ReplaceText(index int, text string) *Row {
+	replaced := *r
+	replaced.Cells, replaced.properties = make([]string, max(len(r.Cells), index+1)), make([]CellProperties, len(r.properties))
+	copy(replaced.Cells, r.Cells)
+	copy(replaced.properties, r.properties)
+	if replaced.Cells[index] = text; index < len(r.properties) {
+		replaced.properties[index] = CellProperties{}
+	}
+	return &replaced
+}
+
 // yieldToCollector lets a garbage collection finish. WebAssembly has no
 // preemption, so without it the heap grows far past its goal.
 func yieldToCollector() {
-	if isGuest {
+	if IsGuest {
 		runtime.Gosched()
 	}
 }
 
-// isGuest is false in a node, whose heap is not a job's.
-const isGuest = runtime.GOARCH == "wasm"
+// IsGuest is false in a node, whose heap is not a job's.
+const IsGuest = runtime.GOARCH == "wasm"
 
 // CollectGarbage makes a job's unused memory available again.
 func CollectGarbage() {
-	if isGuest {
+	if IsGuest {
 		runtime.GC()
 	}
 }
