@@ -26,6 +26,7 @@ func (l *Ledger) removeCommitted(key model.JobKey, record *model.Record) {
 	summary := l.loadSummary(shard)
 	l.storage.Delete(makeCommittedKey(shard, model.Position{Sequence: record.Outcome.Sequence, Key: key}))
 	l.storage.Delete(makeJobKey(prefixIndex, key))
+	l.storage.Delete(makeIDKey(shard, record))
 	l.storage.Delete(makeJobKey(prefixBlob, key))
 	toggleOutcome(&summary.current.Fingerprint, key, record.Outcome)
 	l.storeSummary(shard, summary)

@@ -8,6 +8,8 @@
 //	p KEY                 uncommitted record
 //	c SHARD SEQUENCE KEY  committed record
 //	i KEY                 sequence of a committed record
+//	j SHARD PROGRAM ID    the same, by the first 8 bytes of the program's digest and the job ID
+//	j SHARD               present if j has all committed records of the shard
 //	b KEY                 blob output of a committed record
 //	x KEY DIGEST          overflow copy of an output (C9), which needs no record
 //	q KEY EXECUTION       record from before a recovery or from a lost fork, which is proposed again
@@ -27,13 +29,13 @@
 //
 // # States of a record
 //
-// A record normally moves from p to c, with an entry in i, and in b if its output is a blob.
+// A record normally moves from p to c, with entries in i and j, and in b if its output is a blob.
 // C7 may move it on to q, while an uncommitted copy returns to p. The drop of a shard (C4)
 // deletes its p and c records.
 //
 // # Invariants
 //
-//   - The i and b entries and the shard's summary change in the same step as the c record.
+//   - The i, j and b entries and the shard's summary change in the same step as the c record.
 //   - The stored view is the checkpoint followed by consecutive decisions.
 //   - A value that does not decode causes a panic with machine.CorruptionError.
 package ledger

@@ -84,10 +84,18 @@ func (m *ledgerModel) Check(t *rapid.T) {
 	if actual := m.ledger.GetConfirmedEpoch(); actual != m.confirmedEpoch {
 		t.Fatalf("the confirmed epoch is %d; expected %d", actual, m.confirmedEpoch)
 	}
-	expectedKeyCount := len(m.pending) + 2*len(m.committed) + len(blobs) + min(1, int(m.confirmedEpoch))
+	expectedKeyCount := len(m.pending) + 3*len(m.committed) + len(blobs) + min(1, int(m.confirmedEpoch))
 	for _, shard := range testShards {
 		m.checkPending(t, shard)
-		expectedKeyCount += min(1, m.checkCommitted(t, shard))
+		var scanned []model.Position
+		m.ledger.ScanCommittedByKey(shard.GetFirstKey(), func(entry Entry) bool {
+			scanned = append(scanned, entry.Position)
+			return true
+		})
+		if selection := m.ledger.SelectCommitted(shard.GetFirstKey(), &model.ListFilter{}); selection.IsUnindexed || !slices.Equal(selection.Positions, scanned) {
+			t.Fatalf("the ID index of shard %d has %+v; expected %v", shard, selection, scanned)
+		}
+		expectedKeyCount += 2 * min(1, m.checkCommitted(t, shard))
 	}
 	if m.storage.Len() != expectedKeyCount {
 		t.Fatalf("storage has %d keys; expected %d", m.storage.Len(), expectedKeyCount)

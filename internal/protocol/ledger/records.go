@@ -74,6 +74,10 @@ func (l *Ledger) PutCommitted(key model.JobKey, record *model.Record) {
 	summary := l.loadSummary(shard) // before the write, which loading would count
 	setValue(l, wire.RecordFormat, makeCommittedKey(shard, model.Position{Sequence: outcome.Sequence, Key: key}), record)
 	setValue(l, wire.SequenceFormat, makeJobKey(prefixIndex, key), &outcome.Sequence)
+	l.indexID(shard, record)
+	if summary.current.NextSequence == 0 {
+		l.markIndexed(shard)
+	}
 	if !outcome.OutputRef.IsInline() {
 		setValue(l, wire.BlobRefFormat, makeJobKey(prefixBlob, key), &outcome.OutputRef)
 	}
@@ -124,6 +128,7 @@ func (l *Ledger) DeleteCommitted(shard model.Shard) {
 		l.deleteRange(makeShardKey(prefixCommitted, shard), makeShardKey(prefixCommitted, shard+1))
 		l.deleteRange(makeShardBound(prefixIndex, shard), makeShardBound(prefixIndex, shard+1))
 		l.deleteRange(makeShardBound(prefixBlob, shard), makeShardBound(prefixBlob, shard+1))
+		l.deleteRange(makeShardKey(prefixIDIndex, shard), makeShardKey(prefixIDIndex, shard+1))
 		l.storage.Delete(makeShardKey(prefixSummary, shard))
 	}
 	delete(l.summaries, shard)

@@ -7,6 +7,9 @@
 //	Listing.ListPage -> a page opens shards (page.go) -> one ListRequest per device (link.go)
 //	                 -> each member scans its ledger (source.go) -> merged segments, barrier (shard.go) -> done
 //
+// One member of a group, the source, sends the shard's entries, and the others send only keys and stages. If the source
+// is silent, is no voter, or lacks what another member has, the segment is read again with entries from all.
+//
 // # States
 //
 // A page opens consecutive shards until it is full, and ends when all are finished. A shard

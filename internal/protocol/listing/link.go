@@ -14,8 +14,8 @@ const (
 	maxActiveRequests = 128
 	maxInFlightSize   = 512 << 10
 	replyAllowance    = 250 * time.Millisecond
-	maxQueriesPerSend = 512
-	// A device's replies start at minReplySize bytes, grow by replySizeGrowth with each timely one, and start again after
+	maxQueriesPerSend = 2048
+	// A device's replies start at minReplySize bytes, may grow to replySizeGrowth times a timely one, and start again after
 	// a timeout. A page advances at the pace of a majority, and would otherwise overflow a slower member's uplink.
 	minReplySize    = maxInFlightSize / maxActiveRequests
 	replySizeGrowth = 4
@@ -40,6 +40,7 @@ type link struct {
 	queue        []queuedShard
 	requestID    uint64
 	maxReplySize int
+	receivedSize int // since the latest request
 	timeoutCount int
 	isWaiting    bool
 	timer        machine.Timer // runs while a request is in flight
@@ -111,15 +112,20 @@ func (p *page) sendRequests() {
 }
 
 func (p *page) sendRequest(l *link, replySize int) {
-	l.requestID = p.env.AllocateID()
+	l.requestID, l.receivedSize = p.env.AllocateID(), 0
 	request := &wire.ListRequest{PageID: p.id, ID: l.requestID, Filter: p.filter, MaxSize: uint32(replySize)}
-	for _, queued := range l.queue[:min(len(l.queue), maxQueriesPerSend)] {
-		request.Queries = append(request.Queries, wire.ListQuery{Shard: queued.id, From: queued.next})
+	for _, queued := range l.queue[:min(len(l.queue), maxQueriesPerSend, replySize/segmentOverhead)] {
+		request.Queries = append(request.Queries, wire.ListQuery{Shard: queued.id, From: queued.next, IsBrief: queued.source != allMembers && queued.source != queued.position})
 	}
 	p.env.Send(l.peer, request)
 	p.activeCount++
 	p.env.StartTimer(&l.timer, p.env.RoundTrip.GetBackoff(l.timeoutCount)+replyAllowance, func() {
 		l.timeoutCount, l.maxReplySize = l.timeoutCount+1, minReplySize
+		for _, queued := range l.queue {
+			if queued.source == queued.position && queued.needsReplyFrom(queued.position) {
+				queued.askAllForEntries()
+			}
+		}
 		p.releaseLink(l)
 	})
 }
@@ -132,9 +138,12 @@ func (p *page) releaseLink(l *link) {
 
 // handleReply also uses a reply that arrives after its timeout, because each segment names its range.
 func (p *page) handleReply(from *model.Peer, senderEpoch model.Epoch, reply *wire.ListReply) {
-	if l := p.byDevice[from.Device]; l != nil && l.requestID == reply.ID && l.timer.IsRunning() {
-		l.timeoutCount, l.maxReplySize = 0, min(replySizeGrowth*l.maxReplySize, maxInFlightSize)
-		p.releaseLink(l)
+	if l := p.byDevice[from.Device]; l != nil && l.timer.IsRunning() {
+		l.receivedSize += estimateReplySize(reply)
+		if l.requestID == reply.ID {
+			l.timeoutCount, l.maxReplySize = 0, min(max(l.maxReplySize, replySizeGrowth*l.receivedSize), replySizeGrowth*l.maxReplySize, maxInFlightSize)
+			p.releaseLink(l)
+		}
 	}
 	for index := range reply.Segments {
 		segment := &reply.Segments[index]

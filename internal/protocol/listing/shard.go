@@ -19,6 +19,7 @@ const (
 	// unresolvedEntrySize is charged for a record that needs a read of its own. It reserves
 	// room for the output, and bounds the concurrent reads.
 	unresolvedEntrySize = model.MaxInlineSize
+	allMembers          = -1
 )
 
 // shard reads one shard within one interval, as a sequence of segments that a majority, with a voter among it, has answered.
@@ -31,6 +32,8 @@ type shard struct {
 	// furthest is the highest next of this shard and of those that it has replaced.
 	furthest model.JobKey
 	segment
+	// source is the position of the member that sends entries, while the others send only keys. It may be allMembers.
+	source int
 	queued model.GroupMask // the members whose link lists this shard
 
 	jobs            []model.ListedJob // with an empty ID for a record that proved not to be saved
@@ -50,6 +53,7 @@ type segment struct {
 	scannedCount               int
 	entries                    map[model.JobKey]*wire.ListEntry
 	entriesSize                int
+	stages                     map[model.JobKey]model.RecordStage // the highest in the brief replies
 }
 
 func (p *page) openShard(id model.Shard) *shard {
@@ -57,9 +61,42 @@ func (p *page) openShard(id model.Shard) *shard {
 	if id == p.from.GetShard() {
 		s.next = p.from
 	}
+	s.source = p.chooseSource(s)
 	p.unfinishedCount++
 	p.queueShard(s)
 	return s
+}
+
+// chooseSource prefers this device. Otherwise it spreads the shards over the members that are likely to answer soon.
+func (p *page) chooseSource(s *shard) int {
+	if position := s.group.FindProcess(&p.env.Self.Peer); position >= 0 {
+		return position
+	}
+	for offset := range s.group.Members {
+		position := (int(s.id) + offset) % len(s.group.Members)
+		member := s.group.Members[position]
+		if l := p.byDevice[member.Device]; !member.IsAbsent() && !member.IsSlow && !member.IsRemote && (l == nil || l.timeoutCount == 0) {
+			return position
+		}
+	}
+	return allMembers
+}
+
+// askAllForEntries starts the segment again, because its source is silent or lacks what another member has.
+func (s *shard) askAllForEntries() {
+	s.addSize(-s.entriesSize)
+	s.segment, s.source = segment{}, allMembers
+	s.page.queueShard(s)
+}
+
+// lacksEntries reports whether a brief reply has a job of the segment, or a stage of one, that no entry has.
+func (s *shard) lacksEntries() bool {
+	for key, stage := range s.stages {
+		if entry := s.entries[key]; isBefore(key, s.until) && (entry == nil || entry.Stage < stage) {
+			return !mutation.IsRemoved(mutation.ListingNeedsEntries)
+		}
+	}
+	return false
 }
 
 func (s *shard) addSize(size int) {
@@ -78,7 +115,7 @@ func (s *shard) discard() {
 	s.markFinished()
 	s.addSize(-s.size)
 	s.pendingRequest.Cancel()
-	s.pendingRequest, s.jobs, s.entries = nil, nil, nil
+	s.pendingRequest, s.jobs, s.entries, s.stages = nil, nil, nil, nil
 }
 
 func (s *shard) restart() {
@@ -113,8 +150,11 @@ func (s *shard) listSilentDevices() []model.DeviceID {
 
 // addReply takes a reply that a group member gave in this interval, after the page began.
 func (s *shard) addReply(position int, reply *wire.ListSegment) {
-	if !s.needsReplyFrom(position) || reply.From != s.next {
+	if !s.needsReplyFrom(position) || reply.From != s.next || reply.IsBrief && s.source == allMembers {
 		return
+	}
+	if position == s.source && !reply.IsVoter {
+		s.askAllForEntries()
 	}
 	switch {
 	case reply.IsVoter:
@@ -134,8 +174,18 @@ func (s *shard) addReply(position int, reply *wire.ListSegment) {
 	for index := range reply.Entries {
 		s.mergeEntry(&reply.Entries[index])
 	}
+	for _, brief := range reply.Keys {
+		if s.stages == nil {
+			s.stages = make(map[model.JobKey]model.RecordStage)
+		}
+		s.stages[brief.Key] = max(s.stages[brief.Key], brief.Stage)
+	}
 	if s.voters != 0 && s.group.IsMajority(s.voters|s.uncopied) {
-		s.finishSegment()
+		if !s.lacksEntries() {
+			s.finishSegment()
+		} else if s.voters.Contains(s.source) {
+			s.askAllForEntries()
+		}
 		return
 	}
 	s.failIfGroupFull()

@@ -48,8 +48,27 @@ type ListFilter struct {
 
 // SelectsJob reports whether the listing has the job with this ID and program.
 func (f *ListFilter) SelectsJob(id string, program Digest) bool {
-	return strings.HasPrefix(id, f.Prefix) ||
-		slices.Contains(f.Programs, program) && !slices.ContainsFunc(f.ExcludedPrefixes, func(pattern string) bool { return matchPrefix(id, pattern) })
+	return f.FindNextID(id, slices.Contains(f.Programs, program)) == id
+}
+
+// FindNextID returns id if the listing has that job. Otherwise it has no job of the same program from id up to the result.
+// isListedProgram says whether Programs has that program.
+func (f *ListFilter) FindNextID(id string, isListedProgram bool) string {
+	if strings.HasPrefix(id, f.Prefix) {
+		return id
+	}
+	next := "\xff" // follows all UTF-8
+	if isListedProgram {
+		index := slices.IndexFunc(f.ExcludedPrefixes, func(pattern string) bool { return matchPrefix(id, pattern) })
+		if index < 0 {
+			return id
+		}
+		next = id[:len(f.ExcludedPrefixes[index])] + next
+	}
+	if id < f.Prefix {
+		return min(next, f.Prefix)
+	}
+	return next
 }
 
 // SelectsOutcome reports whether the listing has a job with this committed outcome, which is nil for a saved job.

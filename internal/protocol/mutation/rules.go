@@ -54,6 +54,7 @@ var (
 	PendingNeedsNoDone     = defineRule("J7-pending-needs-no-done")
 	ListingNeedsBarrier    = defineRule("J7-listing-needs-barrier")
 	ListingResolvesRecords = defineRule("J7-listing-resolves-records")
+	ListingNeedsEntries    = defineRule("J7-listing-needs-an-entry-for-each-key")
 	BarrierNeedsMajority   = defineRule("B1-barrier-needs-majority")
 	RoundStartsAfterAsking = defineRule("B2-round-starts-after-request")
 

@@ -6,11 +6,17 @@ import "cepheid.example/ceres/internal/protocol/model"
 type ListQuery struct {
 	Shard model.Shard
 	From  model.JobKey // zero for the whole shard
+	// IsBrief asks for ListSegment.Keys instead of Entries, because another member sends those.
+	IsBrief bool
 }
 
 func codeListQuery(c *coder, query *ListQuery) {
 	codeShard(c, &query.Shard)
-	codeOptionalKey(c, &query.From)
+	hasFrom := query.From != model.JobKey{}
+	codeFlags(c, &hasFrom, &query.IsBrief)
+	if hasFrom {
+		codeJobKey(c, &query.From)
+	}
 	c.require(query.From == model.JobKey{} || query.From.GetShard() == query.Shard, "a key within its shard")
 }
 
@@ -57,6 +63,17 @@ func codeListEntry(c *coder, entry *ListEntry) {
 	c.require((entry.Stage == model.StageCommitted) == (entry.Outcome != nil), "an outcome in exactly the committed entries")
 }
 
+// ListKey stands for a ListEntry.
+type ListKey struct {
+	Key   model.JobKey
+	Stage model.RecordStage
+}
+
+func codeListKey(c *coder, key *ListKey) {
+	codeJobKey(c, &key.Key)
+	codeRecordStage(c, &key.Stage)
+}
+
 // ListSegment answers a ListQuery. That of a voter holds every matching record in [From, Until).
 type ListSegment struct {
 	ListQuery
@@ -65,6 +82,7 @@ type ListSegment struct {
 	Until          model.JobKey     // zero for the end of the shard
 	ScannedCount   uint32           // records read, matching or not
 	Entries        []ListEntry
+	Keys           []ListKey
 	// LacksSpace means that the member is no voter because the shard does not fit on its disk. Entries
 	// then holds the records that it has, without their flags (J7).
 	LacksSpace bool
@@ -86,6 +104,7 @@ func (m *ListReply) code(c *coder) {
 		codeOptionalKey(c, &segment.Until)
 		codeUint(c, &segment.ScannedCount)
 		codeList(c, &segment.Entries, codeListEntry)
+		codeList(c, &segment.Keys, codeListKey)
 	})
 }
 
