@@ -104,13 +104,27 @@ func (c *Client) GetInvite(ctx context.Context, administrator *Administrator) (*
 	return administrator.issueInvite(record.InviteGeneration), nil
 }
 
-// ReplaceInvite ends all earlier invites and returns the new one. The present
-// members stay admitted; every other device needs the new invite.
+// IssueAttachedInvite returns the invite of the same generation that admits only attached devices, with a guest's rights.
+func (a *Administrator) IssueAttachedInvite(invite *Invite) *Invite {
+	return &Invite{Text: a.key.IssueGuestInvite(invite.Generation).Encode(), Generation: invite.Generation}
+}
+
+// ReplaceInvite ends all earlier invites and returns the new one. The present members stay admitted,
+// and so do attached devices, with a guest's rights. Every other device needs a new invite.
 func (c *Client) ReplaceInvite(ctx context.Context, administrator *Administrator) (*Invite, error) {
+	return c.replaceInvite(ctx, administrator, false)
+}
+
+// ReplaceInviteAndRenewals is [Client.ReplaceInvite], after which every attached device needs a new invite too.
+func (c *Client) ReplaceInviteAndRenewals(ctx context.Context, administrator *Administrator) (*Invite, error) {
+	return c.replaceInvite(ctx, administrator, true)
+}
+
+func (c *Client) replaceInvite(ctx context.Context, administrator *Administrator, endsRenewals bool) (*Invite, error) {
 	var invite *Invite
 	_, err := c.sendCommand(ctx, administrator, func(generation uint32) PolicyCommand {
 		invite = administrator.issueInvite(generation)
-		return PolicyCommand{InviteGeneration: generation}
+		return PolicyCommand{InviteGeneration: generation, EndsRenewals: endsRenewals}
 	})
 	if err != nil {
 		return nil, err

@@ -32,8 +32,10 @@ type Policy struct {
 type PolicyCommand struct {
 	Challenge string `json:"challenge"`
 	// InviteGeneration, if set, must be above the policy's. It ends the older invites.
-	InviteGeneration uint32   `json:"invite_generation,omitempty"`
-	Revoke           []string `json:"revoke,omitempty"` // device IDs
+	InviteGeneration uint32 `json:"invite_generation,omitempty"`
+	// EndsRenewals, with InviteGeneration, also ends the certificates that members have renewed for attached devices.
+	EndsRenewals bool     `json:"ends_renewals,omitempty"`
+	Revoke       []string `json:"revoke,omitempty"` // device IDs
 	// FeatureLevel, if set, becomes the active one. It must not be below the policy's.
 	FeatureLevel uint32 `json:"feature_level,omitempty"`
 	// RevokeKeys repeats earlier revocations, in the form of [Policy.RevokedKeys].

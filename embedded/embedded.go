@@ -19,6 +19,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/api"
+	"cepheid.example/ceres/internal/crew/guest"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/sandbox"
@@ -136,6 +137,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
+	device.SetGuestPolicy(guest.NewPolicy(device, jobOutbox.GetSheetService()))
 	server, err := api.Start(api.Config{
 		DataDirectory: config.DataDirectory, ListenAddress: cmp.Or(config.APIAddress, DefaultAPIAddress),
 		Device: device, Outbox: jobOutbox, Logger: logger, AllowFaultInjection: config.AllowFaultInjection, WebAddress: config.WebAddress,

@@ -76,7 +76,7 @@ func TestRevocationAndInviteReplacementShutOutAttachedDevices(t *testing.T) {
 	requireEqual(t, len(headquarters.getStatus().Problems), 0)
 
 	headquarters.runCeres(0, "revoke", members[3].GetDeviceID())
-	replacement := headquarters.runCeres(0, "invite", "--replace").stdout
+	replacement := headquarters.runCeres(0, "invite", "--replace", "--lock-out-attached").stdout
 	waitUntil(t, "the device needs the new invite", func() bool { return hasProblem(t, attached[1], "invite_replaced") })
 	attached[1].Kill()
 	requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(replacement), 0o600))

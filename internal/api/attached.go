@@ -61,7 +61,7 @@ func diagnoseAttachment(status *node.Status) []client.Problem {
 		problem.Remedy = "attach it again with another --data-dir and the current invite, and send the files of its outbox again"
 	case isExcluded && errors.Is(status.Exclusion, identity.ErrInviteReplaced):
 		problem.Code, problem.Cause = "invite_replaced", status.Exclusion.Error()
-		problem.Remedy = "restart the node with --invite-file and the output of `ceres invite`; it keeps its outbox"
+		problem.Remedy = "restart the node with --invite-file and the output of `ceres invite --role attached` or `ceres invite`; it keeps its outbox"
 	case isExcluded && errors.Is(status.Exclusion, transport.ErrFeatureLevel):
 		return nil // diagnoseUpgrade names the cause.
 	case proxy == nil:

@@ -77,6 +77,7 @@ var errorMappings = []struct {
 	{syscall.ENOSPC, client.CodeDiskFull, remedyDiskFull},
 	{node.ErrOutputUnavailable, client.CodeOutputUnavailable, remedyLostOutput},
 	{node.ErrMemberOnly, client.CodeForbidden, "run the command on a member, which `ceres peers` lists"},
+	{node.ErrForbidden, client.CodeForbidden, remedyGuestDevice},
 	{node.ErrNoProxy, client.CodeNoMajority, "bring it in range of a member; `ceres status` has the details"},
 	{node.ErrProxyBusy, client.CodeOverloaded, "wait for the Retry-After interval"},
 	{node.ErrProxyFailed, client.CodeTimeout, "repeating the request is safe"},
@@ -177,7 +178,7 @@ func (s *Server) reportError(request request, err error) (response *client.Error
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(request.Context()), node.ErrClosed) {
 		err = node.ErrClosed
 	}
-	response = convertError(err)
+	response = explainGuestDevice(convertError(err), request.credential)
 	statusCode = statusCodes[response.Code]
 	s.metrics.errors.WithLabelValues(string(response.Code)).Inc()
 	switch statusCode {

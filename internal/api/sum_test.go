@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -13,3 +14,9 @@ func (*fakeDevice) QueryMembers(context.Context, model.Query) (model.QueryResult
 func (*fakeDevice) SetAnswersQueries(bool) {}
 
 func (*fakeDevice) SetQueryResponder(func(string) bool) {}
+
+func (*fakeDevice) IsGuest() bool { return false }
+
+func (*fakeDevice) ReplaceDeviceID() error { return node.ErrClosed }
+
+func (*fakeDevice) IsAttached() bool { return false }

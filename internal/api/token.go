@@ -35,6 +35,8 @@ type role uint8
 const (
 	roleAnonymous role = iota
 	roleGuest
+	// roleDeviceOwner is that of the own token of a device with a guest's rights. It manages only that device.
+	roleDeviceOwner
 	roleOwner
 )
 
@@ -99,6 +101,9 @@ func (s *Server) authenticate(request *http.Request) credential {
 		return credential{}
 	}
 	if hmac.Equal([]byte(token), []byte(s.token)) {
+		if s.config.Device.IsGuest() {
+			return credential{role: roleDeviceOwner}
+		}
 		return credential{role: roleOwner}
 	}
 	expiry, _, _ := strings.Cut(strings.TrimPrefix(token, guestTokenPrefix), ".")

@@ -20,7 +20,7 @@ import (
 type nodeCommand struct {
 	dataDirectoryFlag
 	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on the first start of a device or of a copied data directory, and harmless later."`
-	Role            string        `env:"CERES_ROLE" placeholder:"ROLE" help:"member or attached; needed on the first start only. An attached device stores no jobs and does not count toward the majority, so it may be switched off at any time. The default is member."`
+	Role            string        `env:"CERES_ROLE" placeholder:"ROLE" help:"member or attached; needed on the first start only. An attached device stores no jobs and does not count toward the majority, so it may be switched off at any time. The default is member, unless the invite admits only attached devices."`
 	Listen          string        `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of mesh traffic, as HOST:PORT. The same TCP port serves devices whose network blocks UDP."`
 	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`

@@ -59,14 +59,10 @@ func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
 	}
 	senders := listSenders(ctx, session, devices)
 	for _, device := range devices {
-		isSender := slices.Contains(senders, device)
-		if slices.Contains(members, device) || isSender {
+		if slices.Contains(members, device) || slices.Contains(senders, device) {
 			console.printNotice("Revoked %s and removed it from the mesh.", device)
 		} else {
 			console.printNotice("Revoked %s. It is not a member now, so check the ID: a mistyped one revokes nothing.", device)
-		}
-		if isSender {
-			retireSender(ctx, console, session, device)
 		}
 	}
 	console.printNotice("Whoever has the invite can still join as a new device. `ceres invite --replace` ends that.")
@@ -90,16 +86,6 @@ func listSenders(ctx context.Context, session *session, names []string) (devices
 		}
 	}
 	return devices
-}
-
-// retireSender ends the wait of the sums for a device that can never deliver.
-func retireSender(ctx context.Context, console *Console, session *session, device string) {
-	ctx, cancel := context.WithTimeout(ctx, senderLookupTimeout)
-	defer cancel()
-	shortID := device[:minDevicePrefixLength]
-	if _, err := session.client.Load().DecideSites(ctx, client.SiteDecision{Action: client.SiteRetire, Devices: []string{shortID}}); err != nil {
-		console.printNotice("If sums still wait for it, run `ceres sites retire %s`.", shortID)
-	}
 }
 
 // resolveDevices expands each abbreviated ID to the one candidate that it matches. A whole ID needs no candidate.

@@ -18,23 +18,28 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-// attachedPolicyName is the file with the policy by which an attached device admits members as its proxy.
-const attachedPolicyName = "policy"
+const (
+	// attachedPolicyName is the file with the policy by which an attached device admits members as its proxy.
+	attachedPolicyName = "policy"
+	// renewalTokenName is the file with its latest wire.ProxyPong.RenewalToken.
+	renewalTokenName = "renewal"
+)
 
 // attachment takes the place of the core, the store and the sandbox in the driver of an attached device.
 // The blobs, the disk budget and the transport are those of any driver.
 type attachment struct {
 	*driver
 	client *proxy.Client
-	// policy has the RetainedKeys only in admissionPolicy. search and proxyDevice belong to the goroutine of client.Run.
+	// policy has the RetainedKeys only in admissionPolicy. search, proxyDevice and renewalToken belong to the goroutine of client.Run.
 	policy, admissionPolicy atomic.Pointer[model.Policy]
 	policyDigest            atomic.Uint64
 	policyChanged           signal
 	search                  *discovery.Service
 	proxyDevice             model.DeviceID
+	renewalToken            string
 	// catalog is the latest that UpdateCatalog has returned.
-	catalog atomic.Pointer[model.Catalog]
-	hasLeft atomic.Bool
+	catalog          atomic.Pointer[model.Catalog]
+	hasLeft, isGuest atomic.Bool
 }
 
 // ProxyStatus describes the member through which an attached device sends its requests.
@@ -75,6 +80,10 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 		return err
 	}
 	a.loadPolicy()
+	token, _ := os.ReadFile(n.directory.GetPath(renewalTokenName)) // Without it, the device needs a current invite.
+	a.renewalToken = string(token[:min(len(token), identity.RenewalTokenSize)])
+	d.gate.SetRenewalToken(a.renewalToken)
+	a.isGuest.Store(d.device.IsGuest())
 	a.client = proxy.NewClient(proxy.Config{
 		Link: d.sendProxyFrame, ListContacts: a.listAddresses, OnPong: a.applyPong, OnSearch: a.setSearching,
 		MakePing: func() wire.ProxyPing {
@@ -124,15 +133,40 @@ func (a *attachment) applyPong(member *model.Peer, pong *wire.ProxyPong) {
 	if len(pong.Referrals) > 0 {
 		a.node.peers.replace(pong.Referrals)
 	}
+	a.isGuest.Store(pong.IsGuest)
 	// A member without a majority may not know of a revocation.
 	if pong.Policy != nil && pong.HasMajority {
-		a.policyDigest.Store(pong.PolicyDigest)
+		if a.storeRenewalToken(pong.RenewalToken) { // Otherwise the next pong repeats it.
+			a.policyDigest.Store(pong.PolicyDigest)
+		}
 		a.policy.Store(pong.Policy)
 	}
 	if policy, applied := a.policy.Load(), a.admissionPolicy.Load(); policy.InviteGeneration != applied.InviteGeneration ||
 		!slices.Equal(policy.RevokedKeys, applied.RevokedKeys) {
 		a.policyChanged.notify()
 	}
+}
+
+// storeRenewalToken reports whether the device has the token after a restart too.
+func (a *attachment) storeRenewalToken(token string) bool {
+	if token == "" || token == a.renewalToken {
+		return true
+	}
+	a.gate.SetRenewalToken(token)
+	err := atomicfile.Write(a.node.directory.GetPath(renewalTokenName), []byte(token))
+	if err == nil {
+		a.renewalToken = token
+	}
+	return err == nil
+}
+
+// IsAttached reports the device's role. Unlike GetStatus, it may be called on the event loop.
+func (n *Node) IsAttached() bool { return n.driver.Load().attachment != nil }
+
+// IsGuest reports whether this device is attached with only a guest's rights: its invite was for that, or has been replaced.
+func (n *Node) IsGuest() bool {
+	a := n.driver.Load().attachment
+	return a != nil && a.isGuest.Load()
 }
 
 // loadPolicy applies the stored policy. Without one, the device trusts every certified member until it has met the mesh.
@@ -176,7 +210,7 @@ func (a *attachment) runPolicyUpdates() {
 
 // getStatus returns the fields that the core gives a member. They are as old as the latest keepalive.
 func (a *attachment) getStatus() Status {
-	status := Status{IsAttached: true, LookupFailures: a.listLookupFailures()}
+	status := Status{IsAttached: true, IsGuest: a.isGuest.Load(), LookupFailures: a.listLookupFailures()}
 	status.Device, status.HasLeft = a.device.ID, a.hasLeft.Load()
 	member, pong := a.client.GetProxy()
 	if member == nil {

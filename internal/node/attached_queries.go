@@ -111,9 +111,12 @@ func (d *driver) queryPeers(ctx context.Context, peers []*model.Peer, text strin
 	request := wire.ProxyRequestFormat.Append(nil, &wire.ProxyRequest{Operation: wire.ProxyQueryAttached, Query: model.Query{Text: text}})
 	objections := map[model.DeviceID]bool{}
 	var mutex sync.Mutex
-	addResponse := func(_ context.Context, _ *model.Peer, encoded []byte) error {
+	addResponse := func(_ context.Context, from *model.Peer, encoded []byte) error {
 		response, err := wire.ProxyResponseFormat.Decode(encoded)
 		if err == nil && response.QueryResult != nil {
+			if d.transport.IsGuest(from.Device) { // It answers for no other device.
+				maps.DeleteFunc(response.QueryResult.Objections, func(device model.DeviceID, _ bool) bool { return device != from.Device })
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			mergeObjections(objections, response.QueryResult.Objections)

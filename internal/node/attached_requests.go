@@ -19,7 +19,7 @@ import (
 )
 
 // proxyFailures numbers the errors that keep their identity between a proxy and its device. The first stands for any other.
-var proxyFailures = []error{nil, proxy.ErrUnfit, ErrInvalidJobID, ErrInvalidModule, ErrTooLarge, ErrOutputUnavailable, ErrDiskFull}
+var proxyFailures = []error{nil, proxy.ErrUnfit, ErrInvalidJobID, ErrInvalidModule, ErrTooLarge, ErrOutputUnavailable, ErrDiskFull, ErrForbidden}
 
 // proxyError is an error that a proxy has reported.
 type proxyError struct {
@@ -137,7 +137,14 @@ var errIncompleteResponse = errors.New("the response of the member that this dev
 
 // requestAnswer makes a submission or a read. The caller has pinned the job's blobs, which the proxy fetches from this device.
 func (a *attachment) requestAnswer(ctx context.Context, operation wire.ProxyOperation, job *model.Job, wait time.Duration) (model.Answer, error) {
-	response, err := a.forward(ctx, wire.ProxyRequest{Operation: operation, Job: *job}, wait, nil)
+	request := wire.ProxyRequest{Operation: operation, Job: *job}
+	if operation == wire.ProxySubmit && a.isGuest.Load() {
+		var err error
+		if request.Proofs, err = a.provePossession(a.device.ID, listInputBlobs(job)); err != nil {
+			return model.Answer{}, err
+		}
+	}
+	response, err := a.forward(ctx, request, wait, nil)
 	if err != nil {
 		cause, err := convertToCause(err)
 		if cause == model.CauseOverloaded {
@@ -145,7 +152,9 @@ func (a *attachment) requestAnswer(ctx context.Context, operation wire.ProxyOper
 		}
 		return model.Answer{State: model.StateUnavailable, Cause: cause}, err
 	}
-	return getResult(response.Answer)
+	answer, err := getResult(response.Answer)
+	answer.JobID = job.ID
+	return answer, err
 }
 
 func getResult[Result any](field *Result) (result Result, err error) {
@@ -205,7 +214,7 @@ func (a *attachment) updateCatalog(ctx context.Context, change model.CatalogChan
 // openOutput has the proxy fetch the output from its holders, and then fetches it from the proxy.
 func (a *attachment) openOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
 	output := answer.Outcome.OutputRef
-	request := wire.ProxyRequest{Operation: wire.ProxyFetchOutput, Answer: model.Answer{
+	request := wire.ProxyRequest{Operation: wire.ProxyFetchOutput, Job: model.Job{ID: answer.JobID}, Answer: model.Answer{
 		State: model.StateCommitted, Outcome: &model.Outcome{OutputRef: output}, Holders: answer.Holders, Shard: answer.Shard,
 	}}
 	reader := io.NopCloser(bytes.NewReader(nil))

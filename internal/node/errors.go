@@ -20,6 +20,8 @@ var (
 	ErrClosed = errors.New("device is stopped")
 	// ErrMemberOnly refuses, on an attached device, what needs a view or a vote.
 	ErrMemberOnly = errors.New("this device is attached, and the request needs a member")
+	// ErrForbidden refuses what exceeds the rights of a guest.
+	ErrForbidden = errors.New("the device's invite gives it only a guest's rights")
 	// ErrNoProxy, ErrProxyBusy and ErrProxyFailed end a request of an attached device that has no model.Cause.
 	ErrNoProxy     = proxy.ErrNoProxy
 	ErrProxyBusy   = proxy.ErrBusy

@@ -54,7 +54,7 @@ func Init(path string, groupSize int, administratorKeyPath string) (invite strin
 	}
 	// The founder has no address yet. Its first start admits a new incarnation with one.
 	founder := model.Peer{Device: device.ID, Key: device.Key, Incarnation: identity.NewIncarnation()}
-	core.CreateMesh(storage, model.Member{Peer: founder, MaxFeatureLevel: GetMaxFeatureLevel()}, groupSize)
+	core.CreateMesh(storage, model.Member{Peer: founder, MaxFeatureLevel: GetMaxFeatureLevel()}, groupSize, identity.NewRenewalSecret())
 	if err := datadir.SaveDeviceRecord(directory, storage, device); err != nil {
 		return "", err
 	}

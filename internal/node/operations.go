@@ -53,7 +53,7 @@ func (n *Node) QueryMembers(ctx context.Context, request model.Query) (model.Que
 	return call(ctx, d, func(done func(model.QueryResult)) { d.core.QueryMembers(request, done) })
 }
 
-// SetQueryResponder sets the function that answers queries. It must not block. Until it is set, the device objects to every query.
+// SetQueryResponder sets the function that answers queries. It must not block on a member. Until it is set, the device objects to every query.
 func (n *Node) SetQueryResponder(objectsTo func(query string) bool) {
 	n.queryResponder.Store(&objectsTo)
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,30 +51,10 @@ func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wi
 		return nil
 	}
 	view := s.view.Load()
-	if view == nil {
-		return &wire.ProxyPong{}
-	}
-	pong := &wire.ProxyPong{
-		IsMember: !status.HasLeft, HasQuorum: status.HasQuorum, HasMajority: status.IsMember && status.HasMajority, HasDiskSpace: s.disk.getFreeSize() > 0,
-		Epoch: status.Epoch, MemberCount: uint32(status.MemberCount), AbsentCount: uint32(status.AbsentCount), FieldSize: uint32(status.FieldSize),
-		HasWorkers: view.Policy.HasUsableWorker(view.Members),
-	}
-	policy := view.Policy
-	policy.RetainedKeys, policy.RetainedDevices, policy.Certificates = nil, nil, nil
-	digest := sha256.Sum256(wire.AttachedPolicyFormat.Append(nil, &policy))
-	if pong.PolicyDigest = binary.BigEndian.Uint64(digest[:]); pong.PolicyDigest != ping.PolicyDigest && pong.HasMajority {
-		pong.Policy = &policy
-	}
-	device := &model.Member{Peer: *from, Site: ping.Site}
-	if self := view.FindPresentMember(s.device.ID); self != nil {
-		// Camps behind NATs may share a subnet, so only the members' site tells which of them is the device's.
-		if pong.IsNear = proxy.IsNear(self, device); pong.IsNear {
-			device.Site = self.Site
-		}
-	}
-	if ping.RequestsReferrals {
-		referrals, nearCount := proxy.SelectReferrals(view.Members, device)
-		pong.Referrals, pong.NearCount = referrals, uint32(nearCount)
+	pong := proxy.MakePong(&status, view, s.device.ID, s.disk.getFreeSize() > 0, from, ping)
+	pong.IsGuest = s.transport.IsGuest(from.Device)
+	if pong.Policy != nil {
+		pong.RenewalToken = s.renewCertificate(view, from)
 	}
 	return pong
 }
@@ -91,7 +69,7 @@ func (s proxyService) HandleRequest(ctx context.Context, from *model.Peer, encod
 	encoded = wire.ProxyResponseFormat.Append(nil, response)
 	if err == nil && len(encoded) > maxInlineResponseSize {
 		ref := model.MakeBlobRef(encoded)
-		context.AfterFunc(ctx, s.blobs.Pin(ref))
+		s.offerBlob(ctx, from, ref)
 		_, err = s.storeBlob(AllowDiskReserve(ctx), bytes.NewReader(encoded), int64(ref.Size), blob.MaxSize)
 		encoded = wire.ProxyResponseFormat.Append(nil, &wire.ProxyResponse{Blob: &ref})
 	}
@@ -102,27 +80,35 @@ func (s proxyService) HandleRequest(ctx context.Context, from *model.Peer, encod
 	return wire.ProxyResponseFormat.Append(nil, &wire.ProxyResponse{Failure: uint8(failure), FailureText: err.Error()})
 }
 
-func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request *wire.ProxyRequest, response *wire.ProxyResponse) (err error) {
+func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request *wire.ProxyRequest, response *wire.ProxyResponse) error {
 	if request.BypassesLoadLimits {
 		ctx = BypassLoadLimits(ctx)
 	}
 	if request.AllowsDiskReserve {
 		ctx = AllowDiskReserve(ctx)
 	}
-	n, wait := s.node, time.Duration(request.WaitMillis)*time.Millisecond
 	// The driver of this service may not be the node's yet, or any more.
-	if n.driver.Load() != s.driver || s.view.Load() == nil {
+	if s.node.driver.Load() != s.driver || s.view.Load() == nil {
 		return ErrClosed
 	}
+	request.Job.Origin.Device = from.Device
+	if !s.transport.IsGuest(from.Device) {
+		return s.runOperation(ctx, from, request, response)
+	}
+	return s.runGuestOperation(ctx, from, request, response)
+}
+
+func (s proxyService) runOperation(ctx context.Context, from *model.Peer, request *wire.ProxyRequest, response *wire.ProxyResponse) (err error) {
+	n, wait := s.node, time.Duration(request.WaitMillis)*time.Millisecond
 	switch request.Operation {
 	case wire.ProxySubmit:
-		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, &request.Job, wait))
+		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, &request.Job, wait, func() error { return nil }))
 	case wire.ProxyRead:
 		response.Answer, err = takeAddress(n.Get(ctx, request.Job.ID, wait))
 	case wire.ProxyDescribe:
 		response.Description, err = takeAddress(n.Describe(ctx, request.Job.ID))
 	case wire.ProxyFetchOutput:
-		err = s.storeOutput(ctx, &request.Answer)
+		err = s.storeOutput(ctx, from, &request.Answer)
 	case wire.ProxyListPage:
 		response.Page, err = takeAddress(n.ListPage(ctx, request.Filter, request.From))
 	case wire.ProxyUpdateCatalog:
@@ -141,6 +127,7 @@ func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request 
 		}
 		view := s.view.Load()
 		response.View = &wire.ProxyView{Epoch: view.Epoch, GroupSize: uint32(view.GroupSize), Members: view.Members, Missing: view.Missing, Policy: view.Policy}
+		response.View.Policy.RenewalSecret = ""
 	case wire.ProxyOperationCount:
 	}
 	return err
@@ -148,8 +135,8 @@ func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request 
 
 func takeAddress[Result any](result Result, err error) (*Result, error) { return &result, err }
 
-// submitForDevice first copies the job's blobs, so that no receipt depends on the attached device.
-func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job *model.Job, wait time.Duration) (model.Answer, error) {
+// submitForDevice first copies the job's blobs, so that no receipt depends on the attached device. checkBlobs then runs.
+func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job *model.Job, wait time.Duration, checkBlobs func() error) (model.Answer, error) {
 	receivedAt := time.Now()
 	parameters := job.Spec.Parameters.Decode()
 	switch input := job.Spec.Input; {
@@ -158,11 +145,7 @@ func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job
 	case input.IsInline() && model.MakeBlobRef(job.Input) != input || !input.IsInline() && job.Input != nil:
 		return model.Answer{}, fmt.Errorf("the job's %d bytes of input differ from its reference %s", len(job.Input), input.Digest)
 	}
-	job.Origin.Device = from.Device
-	refs := append([]model.BlobRef{job.Spec.Program}, parameters.SharedInputs...)
-	if !job.Spec.Input.IsInline() {
-		refs = append(refs, job.Spec.Input)
-	}
+	refs := append(listInputBlobs(job), job.Spec.Program)
 	for _, ref := range refs {
 		defer s.blobs.Pin(ref)()
 	}
@@ -170,6 +153,9 @@ func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job
 		if err := s.fetchFromDevice(ctx, from, missing); err != nil {
 			return model.Answer{}, err
 		}
+	}
+	if err := checkBlobs(); err != nil {
+		return model.Answer{}, err
 	}
 	for _, ref := range parameters.SharedInputs {
 		s.blobs.MarkReusable(ref)
@@ -181,6 +167,15 @@ func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job
 	}
 	s.node.counters.submissions.Add(1)
 	return s.submitJob(ctx, job, wait, receivedAt)
+}
+
+// listInputBlobs returns the shared inputs of job, and then its input unless that is inline.
+func listInputBlobs(job *model.Job) []model.BlobRef {
+	refs := job.Spec.Parameters.Decode().SharedInputs
+	if !job.Spec.Input.IsInline() {
+		refs = append(refs, job.Spec.Input)
+	}
+	return refs
 }
 
 func (s proxyService) fetchFromDevice(ctx context.Context, from *model.Peer, refs []model.BlobRef) error {
@@ -195,12 +190,12 @@ func (s proxyService) fetchFromDevice(ctx context.Context, from *model.Peer, ref
 }
 
 // storeOutput keeps an output in the blob store until the call ends.
-func (s proxyService) storeOutput(ctx context.Context, answer *model.Answer) error {
+func (s proxyService) storeOutput(ctx context.Context, to *model.Peer, answer *model.Answer) error {
 	if answer.Outcome == nil {
 		return fmt.Errorf("%w: the job is not committed", ErrOutputUnavailable)
 	}
 	output := answer.Outcome.OutputRef
-	context.AfterFunc(ctx, s.blobs.Pin(output))
+	s.offerBlob(ctx, to, output)
 	reader, err := s.node.OpenOutput(ctx, answer)
 	if err != nil {
 		return err

@@ -34,6 +34,19 @@ func (n *Node) ChangeRole(role Role) error {
 	if !status.HasLeft || status.DepartingShards > 0 || status.HasDisputes || status.HasLostPayload || status.IsAttached == (role == RoleAttached) {
 		return fmt.Errorf("the device cannot take the role %s: it has it already, or has not left the mesh", role)
 	}
+	return n.restartInRole(d, role)
+}
+
+// ReplaceDeviceID restarts an attached device under a new ID, with the same key. Requests in flight fail with ErrClosed.
+func (n *Node) ReplaceDeviceID() error {
+	d := n.driver.Load()
+	if d.attachment == nil {
+		return errors.ErrUnsupported
+	}
+	return n.restartInRole(d, RoleAttached)
+}
+
+func (n *Node) restartInRole(d *driver, role Role) error {
 	change := &roleChangeError{role: role, started: make(chan struct{})}
 	d.cancel(change)
 	if !errors.Is(context.Cause(d.context), change) {
@@ -51,7 +64,7 @@ func (n *Node) applyRoleChange(change *roleChangeError) error {
 	if err := n.directory.ChangeRole(change.role); err != nil {
 		return fmt.Errorf("%w: %w", change, err)
 	}
-	n.logger.Info("restarting as a new device in another role", "role", change.role, "previous_device", n.driver.Load().device.ID)
+	n.logger.Info("restarting as a new device", "role", change.role, "previous_device", n.driver.Load().device.ID)
 	n.role = change.role
 	err := n.startDriver(false)
 	if err == nil {

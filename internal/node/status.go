@@ -82,6 +82,8 @@ type Status struct {
 	model.Status
 	// IsAttached is the role. Such a device has a Proxy or else a JoinError, and of model.Status only the mesh's part.
 	IsAttached bool
+	// IsGuest is the result of Node.IsGuest.
+	IsGuest    bool
 	Proxy      *ProxyStatus
 	DeviceName string
 	Counters

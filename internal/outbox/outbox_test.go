@@ -45,6 +45,10 @@ func newFakeDevice() *fakeDevice {
 
 func (*fakeDevice) SetAnswersQueries(bool) {}
 
+func (*fakeDevice) ReplaceDeviceID() error { return node.ErrClosed }
+
+func (*fakeDevice) IsAttached() bool { return false }
+
 func (*fakeDevice) SetQueryResponder(func(string) bool) {}
 
 func (*fakeDevice) ClaimDiskSpace(int64) error { return nil }

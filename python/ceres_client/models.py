@@ -552,7 +552,7 @@ class SignIn(TypedDict):
 
 class SignedCommand(TypedDict):
     command: str
-    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one), \"revoke\" (device IDs), \"revoke_keys\" (as in revoked_keys) or \"feature_level\" (which every listed member supports). \"generation\" and \"certificates\" order the command across forks; the Go client sets them."""
+    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one; with \"ends_renewals\" it also shuts out all attached devices), \"revoke\" (device IDs), \"revoke_keys\" (as in revoked_keys) or \"feature_level\" (which every listed member supports). \"generation\" and \"certificates\" order the command across forks; the Go client sets them."""
     signature: str
     """Base64. Ed25519 by the administrator key, over \"ceres command v1\", a zero byte and command."""
 
@@ -599,6 +599,8 @@ class Status(TypedDict):
     field_size: int
     """The most members that were present at once in the last 24 hours. Jobs need more than half of it."""
     free_disk_bytes: int
+    guest: NotRequired[bool]
+    """The device is attached with only a guest's rights, which also bound its own token."""
     has_fork: bool
     """This device has met another history of the mesh."""
     has_majority: bool

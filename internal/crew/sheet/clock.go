@@ -37,7 +37,7 @@ func computeRemainingTime(now time.Time) time.Duration {
 	return time.Date(now.Year(), now.Month(), now.Day(), 23, 59, 59, 0, now.Location()).Add(time.Second).Sub(now)
 }
 
-// objectsTo answers the query of a member, on the node's event loop.
+// objectsTo answers the query of a member, on the event loop unless the device is attached.
 func (s *Service) objectsTo(query string) bool {
 	if !s.sender.isMeshInUse.Swap(true) {
 		s.Wake()
@@ -45,7 +45,7 @@ func (s *Service) objectsTo(query string) bool {
 	dates, isAboutDate := strings.CutPrefix(query, dateQuery)
 	if !isAboutDate {
 		s.sender.wasQueried.Store(true) // Run reads it within idleInterval
-		return s.config.HasUnsentSheets()
+		return s.config.HasUnsentSheets() || !s.mayAnswerSum()
 	}
 	first, last, _ := strings.Cut(dates, " ")
 	now := s.getTimeInKnownZone()

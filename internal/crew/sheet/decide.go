@@ -109,9 +109,13 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 		err = s.fillCancellation(ctx, &stored, isOwner)
 	}
 	if err == nil {
-		_, err = s.events.Append(ctx, decisionPrefix+resolver.HashKey(stored.Token, string(stored.Action))[:20], encodeJSON(stored))
+		_, err = s.events.Append(ctx, formatSiteDecisionID(&stored), encodeJSON(stored))
 	}
 	return decision, err
+}
+
+func formatSiteDecisionID(decision *resolver.Event) string {
+	return decisionPrefix + resolver.HashKey(decision.Token, string(decision.Action))[:20]
 }
 
 var errNeedsOwner = newError(client.CodeForbidden, "changing the list of sites or of senders needs the node's own token, not a guest token")

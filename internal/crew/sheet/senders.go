@@ -43,8 +43,9 @@ type storedSender struct {
 	IsLeaving   bool   `json:"leaving,omitempty"`
 	FinishedDay string `json:"finished_day,omitempty"`
 	// AgreedDay is the latest date of its clock with which the members agreed, and ClockDoubt is set if they have disagreed since.
-	AgreedDay  string `json:"agreed_day,omitempty"`
-	ClockDoubt string `json:"clock_doubt,omitempty"`
+	AgreedDay  string      `json:"agreed_day,omitempty"`
+	ClockDoubt string      `json:"clock_doubt,omitempty"`
+	Claim      storedClaim `json:"claim,omitzero"`
 }
 
 type senderState struct {
@@ -58,6 +59,9 @@ type senderState struct {
 	isMeshInUse atomic.Bool
 	// wasQueried means that a sum has asked since the registration was last read. A short absence may have gone unnoticed.
 	wasQueried atomic.Bool
+	// claimedID is the device ID that this process has claimed, and hasClaimDoubt means that it may have lost that claim.
+	claimedID     atomic.Pointer[model.DeviceID]
+	hasClaimDoubt atomic.Bool
 	// eventMutex serializes registering and retiring, and guards the fields below.
 	eventMutex sync.Mutex
 	// isChecked means that the registration has been read since the device was last cut off, and since the date changed.
@@ -150,8 +154,11 @@ func (s *Service) retireSender(ctx context.Context, device string, number int) e
 
 // register writes the first registration that has not ended. It needs eventMutex.
 func (s *Service) register(ctx context.Context) error {
+	if err := s.claimShortID(ctx); err != nil {
+		return err
+	}
 	status, state := s.device.GetStatus(), s.sender.get()
-	registration := resolver.Event{Action: resolver.ActionRegister, Device: FormatDevice(status.Device), DeviceName: status.DeviceName, Number: 1}
+	registration := resolver.Event{Action: resolver.ActionRegister, Device: FormatDevice(status.Device), Key: formatKey(status.Device.GetKeyFingerprint()), DeviceName: status.DeviceName, Number: 1}
 	if state.Device == registration.Device {
 		registration.Number = max(1, state.Number)
 	}
@@ -269,7 +276,10 @@ func (s *Service) updateSender(ctx context.Context) (isDone bool) {
 			sender.checkedProxy, sender.checkedTime = status.Proxy.Device, now
 		}
 		isEnded, err := s.isRegistrationEnded(ctx, sender.get().Number)
-		sender.isChecked = !isEnded && err == nil
+		sender.isChecked = !isEnded && err == nil && (!mayBeAccepted || s.claimShortID(ctx) == nil)
+	}
+	if sender.hasClaimDoubt.Swap(false) {
+		sender.isChecked = false
 	}
 	yesterday := resolver.AddDays(formatDate(s.getTime()), -1)
 	if sender.isChecked && s.isRegistered() && sender.get().FinishedDay >= yesterday {
@@ -344,7 +354,9 @@ func (s *Service) BeginLeave(ctx context.Context) (end func(), err error) {
 	if state := sender.get(); state.IsAwaited {
 		ctx, cancel := context.WithTimeout(ctx, senderTimeout)
 		defer cancel()
-		_ = s.retireSender(ctx, s.getShortDeviceID(), max(1, state.Number)) // without it, sums wait for the device, and name it
+		if device := s.getShortDeviceID(); s.claimShortID(ctx) == nil && device == s.getShortDeviceID() {
+			_ = s.retireSender(ctx, device, max(1, state.Number)) // without it, sums wait for the device, and name it
+		}
 	}
 	return func() {
 		sender.eventMutex.Lock()

@@ -31,6 +31,8 @@ type Device interface {
 	QueryMembers(ctx context.Context, query model.Query) (model.QueryResult, error)
 	SetQueryResponder(objectsTo func(query string) bool)
 	SetAnswersQueries(answersQueries bool)
+	IsAttached() bool
+	ReplaceDeviceID() error
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.
@@ -159,7 +161,7 @@ func (s *Service) Run(ctx context.Context) {
 		if !s.updateSender(ctx) {
 			delay = retryInterval
 		}
-		if (s.unstoredConversion.Load() != nil || s.summaries.hasRequest()) && isStoring.CompareAndSwap(false, true) {
+		if (s.unstoredConversion.Load() != nil || s.summaries.hasRequest()) && !s.device.GetStatus().IsGuest && isStoring.CompareAndSwap(false, true) {
 			storing.Go(func() {
 				defer isStoring.Store(false)
 				ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)

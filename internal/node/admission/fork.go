@@ -9,13 +9,18 @@ import (
 	"cepheid.example/ceres/internal/node/transport"
 )
 
+// isFromAttachedDevice reports whether the other device of refusal has no history, whatever its statement says of one.
+func isFromAttachedDevice(refusal *transport.Refusal) bool {
+	return decodeStatement(refusal.Statement).isAttached || hasOnlyGuestCertificate(refusal.Credentials)
+}
+
 // HasRecentExclusion reports whether a peer's policy has rejected this device within maxAge, and has not admitted it
 // since. A peer that has no majority, and whose view leads to the installed one, is only outdated and does not count.
 func (g *Gate) HasRecentExclusion(maxAge time.Duration) bool {
 	history := &g.view.Load().History
 	return slices.ContainsFunc(g.transport.ListExclusions(maxAge), func(exclusion transport.Refusal) bool {
 		claim := decodeStatement(exclusion.Statement)
-		return claim.hasMajority || !claim.isWithin(history)
+		return !isFromAttachedDevice(&exclusion) && (claim.hasMajority || !claim.isWithin(history))
 	})
 }
 
@@ -27,7 +32,7 @@ func (g *Gate) HasProvenExclusion(maxAge time.Duration) bool {
 	history := &view.History
 	return history.Epoch != 0 && slices.ContainsFunc(g.transport.ListExclusions(maxAge), func(exclusion transport.Refusal) bool {
 		claim := decodeStatement(exclusion.Statement)
-		isTrusted := g.CheckAdmission(exclusion.Credentials) == nil || exclusion.Generation > identity.GetLatestGeneration(&view.Policy)
+		isTrusted := !g.IsGuest(exclusion.Credentials) || exclusion.Generation > identity.GetLatestGeneration(&view.Policy)
 		return claim.hasMajority && claim.isOutside(history) && isTrusted
 	})
 }
@@ -39,7 +44,7 @@ func (g *Gate) FindRejectedAbandonedDevice(maxAge time.Duration) netip.AddrPort 
 	for _, refusal := range g.transport.ListRefusedDevices(maxAge) {
 		claim := decodeStatement(refusal.Statement)
 		isSeparated := view.Policy.IsAbandoned(refusal.Device) || g.hasMajority.Load() && claim.isOutside(&view.History)
-		if isSeparated && transport.IsExclusion(refusal.Reason) && g.CheckAdmission(refusal.Credentials) != nil {
+		if isSeparated && !isFromAttachedDevice(&refusal) && transport.IsExclusion(refusal.Reason) && g.CheckAdmission(refusal.Credentials) != nil {
 			return refusal.Address
 		}
 	}

@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -30,6 +31,7 @@ type Gate struct {
 	transport       *transport.Transport
 	view            atomic.Pointer[View]
 	hasMajority     atomic.Bool
+	renewalToken    atomic.Pointer[string]
 }
 
 // Listen starts a transport with a new Gate as config.Gatekeeper. Until InstallView, it admits every certified device.
@@ -45,6 +47,8 @@ func ListenAttached(config transport.Config, maxFeatureLevel model.FeatureLevel)
 func (g *Gate) listen(config transport.Config) (*Gate, *transport.Transport, error) {
 	g.view.Store(&View{})
 	config.Gatekeeper, config.IsAttached = g, func(encoded string) bool { return decodeStatement(encoded).isAttached }
+	config.IsGuest = g.IsGuest
+	g.renewalToken.Store(new(""))
 	var err error
 	g.transport, err = transport.Listen(config)
 	return g, g.transport, err
@@ -55,7 +59,7 @@ func (g *Gate) listen(config transport.Config) (*Gate, *transport.Transport, err
 func (g *Gate) InstallView(view *View) {
 	previous, policy := &g.view.Swap(view).Policy, &view.Policy
 	g.transport.SetMembers(view.History.Epoch, view.Members)
-	// The retained keys and devices change only together with InviteGeneration.
+	// The retained keys and devices, and a renewal secret that is set, change only together with InviteGeneration.
 	if policy.InviteGeneration != previous.InviteGeneration || !slices.Equal(policy.RevokedKeys, previous.RevokedKeys) ||
 		policy.GetFeatureLevel() != previous.GetFeatureLevel() {
 		g.transport.RecheckAdmissions()
@@ -65,10 +69,37 @@ func (g *Gate) InstallView(view *View) {
 // SetHasMajority sets whether the installed view can commit. Only then do the rejections of this device stop others.
 func (g *Gate) SetHasMajority(hasMajority bool) { g.hasMajority.Store(hasMajority) }
 
-// CheckAdmission implements transport.Gatekeeper. The invite generation does not apply to a present member.
+// SetRenewalToken sets the result of identity.IssueRenewalToken that this attached device shows in its handshakes.
+func (g *Gate) SetRenewalToken(token string) { g.renewalToken.Store(&token) }
+
+// CheckAdmission implements transport.Gatekeeper. An attached device admits no guest, which could otherwise become its proxy.
 func (g *Gate) CheckAdmission(credentials transport.Credentials) error {
-	view, claim := g.view.Load(), decodeStatement(credentials.Statement)
-	policy, member := &view.Policy, view.findMember(credentials.Device)
+	view := g.view.Load()
+	err := view.checkMemberRights(credentials)
+	if g.isAttached || !errors.Is(err, identity.ErrInviteReplaced) {
+		return err
+	}
+	hasCurrentInvite := credentials.GuestGeneration >= max(view.Policy.InviteGeneration, identity.FirstGeneration)
+	if hasCurrentInvite || identity.IsRenewed(&view.Policy, credentials.Key, decodeStatement(credentials.Statement).renewalToken) {
+		return nil
+	}
+	return err
+}
+
+// IsGuest reports whether a device lacks a member's rights.
+func (g *Gate) IsGuest(credentials transport.Credentials) bool {
+	return g.view.Load().checkMemberRights(credentials) != nil
+}
+
+// hasOnlyGuestCertificate is false for a device that only the view has vouched for.
+func hasOnlyGuestCertificate(credentials transport.Credentials) bool {
+	return credentials.Generation == 0 && credentials.GuestGeneration != 0
+}
+
+// checkMemberRights returns ErrInviteReplaced if only a valid invite of members is missing. A present member needs none.
+func (v *View) checkMemberRights(credentials transport.Credentials) error {
+	claim := decodeStatement(credentials.Statement)
+	policy, member := &v.Policy, v.findMember(credentials.Device)
 	if member != nil && credentials.Statement == "" {
 		claim.maxFeatureLevel = member.MaxFeatureLevel
 	}
@@ -79,8 +110,8 @@ func (g *Gate) CheckAdmission(credentials transport.Credentials) error {
 		return transport.ErrFeatureLevel
 	case member != nil:
 		return nil
-	case credentials.Generation < policy.InviteGeneration && policy.RetainedDevices != nil &&
-		!view.isRetained(credentials.Device) && !view.isRetained(claim.getRetainedID(credentials.Key)):
+	case hasOnlyGuestCertificate(credentials), credentials.Generation < policy.InviteGeneration && policy.RetainedDevices != nil &&
+		!v.isRetained(credentials.Device) && !v.isRetained(claim.getRetainedID(credentials.Key)):
 		return identity.ErrInviteReplaced
 	}
 	return identity.CheckGeneration(credentials.Key, credentials.Generation, policy)

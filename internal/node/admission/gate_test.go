@@ -2,6 +2,7 @@ package admission
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -142,5 +143,54 @@ func TestStatementOfALaterReleaseDecodes(t *testing.T) {
 	sent := statement{maxFeatureLevel: 2, epoch: 400, branchHash: 1 << 55, hasMajority: true, retainedInstance: 1 << 63}
 	if decoded := decodeStatement(sent.encode() + "appended"); decoded != sent {
 		t.Errorf("decoded %+v; expected %+v", decoded, sent)
+	}
+}
+
+func TestGuestsAreAdmittedByTheirInviteOrARenewal(t *testing.T) {
+	key := model.PublicKey{1}
+	policy := model.Policy{InviteGeneration: 5, RenewalSecret: identity.NewRenewalSecret()}
+	renewed := (&statement{isAttached: true, renewalToken: identity.IssueRenewalToken(&policy, key)}).encode()
+	member, attached := &Gate{}, &Gate{isAttached: true}
+	member.view.Store(&View{Policy: policy})
+	attached.view.Store(&View{Policy: policy})
+	for name, test := range map[string]struct {
+		credentials         transport.Credentials
+		isAdmitted, isGuest bool
+	}{
+		"member's invite":              {transport.Credentials{Key: key, Generation: 5}, true, false},
+		"certified by a guest too":     {transport.Credentials{Key: key, Generation: 5, GuestGeneration: 9}, true, false},
+		"guest's invite":               {transport.Credentials{Key: key, GuestGeneration: 5}, true, true},
+		"old member's, new guest's":    {transport.Credentials{Key: key, Generation: 4, GuestGeneration: 5}, true, true},
+		"old guest's invite":           {transport.Credentials{Key: key, GuestGeneration: 4}, false, true},
+		"old guest's invite, renewed":  {transport.Credentials{Key: key, GuestGeneration: 4, Statement: renewed}, true, true},
+		"old member's invite, renewed": {transport.Credentials{Key: key, Generation: 4, Statement: renewed}, true, true},
+		"the renewal of another's key": {transport.Credentials{Key: model.PublicKey{2}, Generation: 4, Statement: renewed}, false, true},
+	} {
+		isAdmitted, isGuest := member.CheckAdmission(test.credentials) == nil, member.IsGuest(test.credentials)
+		mayBeProxy := attached.CheckAdmission(test.credentials) == nil
+		if isAdmitted != test.isAdmitted || isGuest != test.isGuest || mayBeProxy == test.isGuest {
+			t.Errorf("%s: isAdmitted=%t, isGuest=%t, mayBeProxy=%t; expected %t, %t, %t", name, isAdmitted, isGuest, mayBeProxy, test.isAdmitted, test.isGuest, !test.isGuest)
+		}
+	}
+}
+
+func TestGuestReachesOnlyTheProxyAndBlobChannels(t *testing.T) {
+	administrator := identity.NewAdministrator()
+	member := startEndpoint(t, identity.NewDevice(administrator.IssueInvite(1)), 1)
+	guest := startEndpoint(t, identity.NewDevice(administrator.IssueGuestInvite(1)), 1)
+	received := make(chan string, 8)
+	channels := []transport.Channel{transport.Control, transport.Repair, transport.Proxy}
+	for _, channel := range channels {
+		member.transport.SetHandler(channel, func(messages []transport.Message) { received <- fmt.Sprint(channel, messages[0].IsGuest) })
+	}
+	// The first round completes the handshake, so the second arrives in order.
+	for _, round := range [][]transport.Channel{{transport.Proxy}, channels} {
+		for _, channel := range round {
+			guest.transport.Send(&member.member.Peer, channel, []byte("text"))
+			guest.transport.Flush()
+		}
+		if actual, expected := <-received, fmt.Sprint(transport.Proxy, true); actual != expected {
+			t.Fatalf("the channel and IsGuest are %s; expected %s", actual, expected)
+		}
 	}
 }

@@ -16,6 +16,8 @@ type statement struct {
 	hasMajority, isAttached bool
 	// retainedInstance is identity.Device.RetainedInstance, if the device has another instance by now.
 	retainedInstance uint64
+	// renewalToken, after its size, is that of Gate.SetRenewalToken.
+	renewalToken string
 }
 
 const (
@@ -27,6 +29,7 @@ const (
 func (g *Gate) GetStatement() string {
 	history := g.view.Load().History
 	own := statement{maxFeatureLevel: g.maxFeatureLevel, epoch: history.Epoch, hasMajority: g.hasMajority.Load(), isAttached: g.isAttached}
+	own.renewalToken = *g.renewalToken.Load()
 	own.branchHash, _ = history.Lineage.GetBranchHash(history.Epoch)
 	if g.device.RetainedInstance != g.device.Instance {
 		own.retainedInstance = g.device.RetainedInstance
@@ -43,10 +46,10 @@ func (s *statement) encode() string {
 		flags |= flagIsAttached
 	}
 	var data []byte
-	for _, value := range []uint64{uint64(s.maxFeatureLevel), uint64(s.epoch), s.branchHash, flags, s.retainedInstance} {
+	for _, value := range []uint64{uint64(s.maxFeatureLevel), uint64(s.epoch), s.branchHash, flags, s.retainedInstance, uint64(len(s.renewalToken))} {
 		data = binary.AppendUvarint(data, value)
 	}
-	return string(data)
+	return string(data) + s.renewalToken
 }
 
 func decodeStatement(encoded string) statement {
@@ -57,7 +60,9 @@ func decodeStatement(encoded string) statement {
 		return value
 	}
 	level, epoch, branchHash, flags := model.FeatureLevel(decodeNext()), model.Epoch(decodeNext()), decodeNext(), decodeNext()
-	return statement{level, epoch, branchHash, flags&flagHasMajority != 0, flags&flagIsAttached != 0, decodeNext()}
+	retainedInstance, tokenSize := decodeNext(), decodeNext()
+	token := string(data[:min(tokenSize, uint64(len(data)))])
+	return statement{level, epoch, branchHash, flags&flagHasMajority != 0, flags&flagIsAttached != 0, retainedInstance, token}
 }
 
 // getRetainedID returns the earlier ID of the data directory that holds key, or zero.

@@ -64,6 +64,8 @@ type Link interface {
 // ExchangeOptions configures an Exchange. The zero value is valid.
 type ExchangeOptions struct {
 	Logger *slog.Logger
+	// IsOffered, which must not block, names the only blobs that a guest of NewTransportExchange may fetch.
+	IsOffered func(guest model.DeviceID, ref model.BlobRef) bool
 }
 
 // Exchange fetches blobs from peers into a Store and serves that Store to peers.
@@ -160,7 +162,9 @@ func NewTransportExchange(store *Store, mesh *transport.Transport, options Excha
 	e := NewExchange(store, transportLink{mesh}, options)
 	mesh.SetHandler(transport.Blob, func(messages []transport.Message) {
 		for _, message := range messages {
-			e.HandleDatagram(message.From, message.Payload)
+			if !message.IsGuest || options.permitsGuestMessage(message.From.Device, message.Payload) {
+				e.HandleDatagram(message.From, message.Payload)
+			}
 		}
 	})
 	return e

@@ -28,6 +28,8 @@ type DeviceRecord struct {
 	// KeyFile is a copy of the device key file. It restores one that is damaged, or that still has the key of a copy's original.
 	KeyFile []byte
 	Stamp   *Stamp
+	// HardwareIDs, of an attached device, has every result of listHardwareIDs under this Instance.
+	HardwareIDs []string `json:",omitempty"`
 }
 
 // LoadDeviceRecord returns nil for a new store.
@@ -238,6 +240,8 @@ func (l DeviceLoader) loadKey(record *DeviceRecord) (*identity.Device, *identity
 	invite, err := identity.ParseInvite(l.Invite)
 	if err == nil && !isLost && invite.Authority != device.Authority {
 		err = errors.New("the invite is for another mesh")
+	} else if err == nil && invite.IsGuest && l.Storage != nil {
+		invite, err = nil, errors.New("the invite admits only attached devices, and this is a member")
 	}
 	switch {
 	case err != nil && !isLost && HasJoined(l.Directory, l.Storage):
@@ -247,7 +251,7 @@ func (l DeviceLoader) loadKey(record *DeviceRecord) (*identity.Device, *identity
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	case isLost || err != nil:
 		device = identity.NewDevice(invite)
-	case invite.Generation > device.Certificate.Generation:
+	case invite.Generation > device.Certificate.Generation, invite.Generation == device.Certificate.Generation && !invite.IsGuest && device.IsGuest():
 		device = device.WithInvite(invite)
 	default:
 		return device, invite, nil

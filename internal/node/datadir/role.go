@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,9 +29,11 @@ const (
 	RoleAttached Role = "attached"
 )
 
-// ResolveRole returns the role of the directory. requested, which may be empty, decides only for one that has never been in a mesh.
-func (d *Directory) ResolveRole(requested Role) (Role, error) {
+// ResolveRole returns the role of the directory. requested, which may be empty, and the kind of the invite decide only for one that has never been in a mesh.
+func (d *Directory) ResolveRole(requested Role, inviteText string) (Role, error) {
 	isAttached := d.HasEntry(AttachedName)
+	invite, _ := identity.ParseInvite(inviteText) // loadKey reports an invalid one.
+	hasGuestInvite := invite != nil && invite.IsGuest
 	switch {
 	case requested != "" && requested != RoleMember && requested != RoleAttached:
 		return "", fmt.Errorf("%w: role is %q; expected %s or %s", ErrInvalidConfig, requested, RoleMember, RoleAttached)
@@ -39,11 +42,16 @@ func (d *Directory) ResolveRole(requested Role) (Role, error) {
 			ErrInvalidConfig, d.Path)
 	case isAttached:
 		return RoleAttached, d.setReplicaAside()
-	case requested != RoleAttached:
+	case requested != RoleAttached && !hasGuestInvite:
 		return RoleMember, nil
 	}
 	hasJoined, err := d.findWhetherJoined()
-	if hasJoined || err != nil {
+	switch {
+	case requested != RoleAttached && (hasJoined || err != nil):
+		return RoleMember, nil //nolint:nilerr // the member's start deals with its store
+	case requested == RoleMember:
+		return "", fmt.Errorf("%w: the invite admits only attached devices; omit --role, or use the invite of `ceres invite`", ErrInvalidConfig)
+	case hasJoined || err != nil:
 		return "", errors.Join(fmt.Errorf("%w: %s belongs to a member, whose jobs the mesh may need; "+
 			"start it without --role, and run `ceres role attached` to change that",
 			ErrInvalidConfig, d.Path), err)
@@ -59,7 +67,7 @@ func (d *Directory) ChangeRole(role Role) error {
 	}
 	device, err := identity.LoadDevice(d.GetPath(identity.DeviceFileName))
 	if err == nil {
-		err = d.saveAttachedRecord(device.WithNewInstance())
+		err = d.saveAttachedRecord(device.WithNewInstance(), listHardwareIDs())
 	}
 	if err != nil {
 		return err
@@ -103,21 +111,25 @@ func (l DeviceLoader) LoadAttachedDevice() (*identity.Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	hardwareIDs, isOtherMachine := mergeHardwareIDs(cmp.Or(previous, &DeviceRecord{}).HardwareIDs, listHardwareIDs())
 	switch needsNewKey := l.IsCloned || previous != nil && !l.IsMoved && previous.isRelocated(readLocation(l.Directory.Path), false); {
 	case needsNewKey && invite == nil:
 		return nil, errRelocated
 	case needsNewKey:
 		l.Logger.Warn("the data directory was copied from another machine or path, so it is a new device with a new key")
 		device = identity.NewDevice(invite)
+	case isOtherMachine && !l.IsMoved:
+		l.Logger.Warn("the disk has been in a machine with other network adapters, so this is a new device")
+		device = device.WithNewInstance()
 	case previous != nil:
 		device.Instance, device.ID = previous.Instance, model.DeriveDeviceID(device.Key, previous.Instance)
 	}
-	return device, l.Directory.saveAttachedRecord(device)
+	return device, l.Directory.saveAttachedRecord(device, hardwareIDs)
 }
 
 // saveAttachedRecord writes nothing on an ordinary start, so that a full disk does not stop one.
-func (d *Directory) saveAttachedRecord(device *identity.Device) error {
-	record, _ := json.Marshal(&DeviceRecord{Instance: device.Instance, location: readLocation(d.Path), KeyFile: device.Encode()}) // cannot fail
+func (d *Directory) saveAttachedRecord(device *identity.Device, hardwareIDs []string) error {
+	record, _ := json.Marshal(&DeviceRecord{Instance: device.Instance, location: readLocation(d.Path), KeyFile: device.Encode(), HardwareIDs: hardwareIDs}) // cannot fail
 	if stored, _ := os.ReadFile(d.GetPath(AttachedName)); bytes.Equal(stored, record) {
 		return nil
 	}

@@ -14,8 +14,11 @@ const (
 	meshIDDomain     = "ceres mesh id v1\x00"
 	inviteSeedDomain = "ceres invite seed v1\x00"
 	inviteDomain     = "ceres invite v1\x00"
-	deviceDomain     = "ceres device v1\x00"
-	commandDomain    = "ceres command v1\x00"
+	// An invite for attached devices has other domains, so that its certificates keep their size and still show their kind.
+	guestInviteSeedDomain = "ceres guest invite seed v1\x00"
+	guestInviteDomain     = "ceres guest invite v1\x00"
+	deviceDomain          = "ceres device v1\x00"
+	commandDomain         = "ceres command v1\x00"
 )
 
 // FirstGeneration is the generation of the invite of a new mesh.
@@ -61,10 +64,19 @@ func (a *Administrator) SignCommand(command []byte) []byte {
 // IssueInvite returns the invite of a generation. The result is deterministic,
 // so the current invite can be shown again without being stored.
 func (a *Administrator) IssueInvite(generation uint32) *Invite {
+	return a.deriveInvite(inviteSeedDomain, generation, false)
+}
+
+// IssueGuestInvite is IssueInvite for attached devices with a guest's rights.
+func (a *Administrator) IssueGuestInvite(generation uint32) *Invite {
+	return a.deriveInvite(guestInviteSeedDomain, generation, true)
+}
+
+func (a *Administrator) deriveInvite(seedDomain string, generation uint32, isGuest bool) *Invite {
 	derivation := hmac.New(sha256.New, a.key.Seed())
-	derivation.Write(binary.BigEndian.AppendUint32([]byte(inviteSeedDomain), generation))
-	invite := &Invite{Authority: a.GetAuthority(), Generation: generation, key: ed25519.NewKeyFromSeed(derivation.Sum(nil))}
-	invite.signature = signature(ed25519.Sign(a.key, encodeInviteStatement(generation, invite.getPublicKey())))
+	derivation.Write(binary.BigEndian.AppendUint32([]byte(seedDomain), generation))
+	invite := &Invite{Authority: a.GetAuthority(), Generation: generation, IsGuest: isGuest, key: ed25519.NewKeyFromSeed(derivation.Sum(nil))}
+	invite.signature = signature(ed25519.Sign(a.key, encodeInviteStatement(generation, invite.getPublicKey(), isGuest)))
 	return invite
 }
 

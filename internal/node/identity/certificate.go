@@ -52,34 +52,35 @@ func DecodeCertificate(data [CertificateSize]byte) Certificate {
 	}
 }
 
-// CheckAdmission returns nil if the device with the given key and instance
-// number may take part in the mesh, and otherwise the reason for refusing it.
-func (a Authority) CheckAdmission(key model.PublicKey, instance uint64, certificate *Certificate, policy *model.Policy) error {
-	if err := a.VerifyCertificate(key, certificate); err != nil {
-		return err
+// verifyInviteKey reports whether the administrator has signed key, and as which kind of invite.
+func (a Authority) verifyInviteKey(generation uint32, key invitePublicKey, signed *signature) (isGuest, isValid bool) {
+	for _, isGuest := range [...]bool{false, true} {
+		if ed25519.Verify(a[:], encodeInviteStatement(generation, key, isGuest), signed[:]) {
+			return isGuest, true
+		}
 	}
-	if policy.IsRevoked(model.DeriveDeviceID(key, instance)) {
-		return ErrKeyRevoked
-	}
-	return CheckGeneration(key, certificate.Generation, policy)
+	return false, false
 }
 
-// VerifyCertificate returns ErrInvalidCertificate unless certificate chains from the authority to key.
-func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certificate) error {
-	if !ed25519.Verify(a[:], encodeInviteStatement(certificate.Generation, certificate.inviteKey), certificate.inviteSignature[:]) ||
-		!ed25519.Verify(certificate.inviteKey[:], encodeDeviceStatement(key), certificate.deviceSignature[:]) {
-		return ErrInvalidCertificate
+// VerifyCertificate returns ErrInvalidCertificate unless certificate chains from the authority to key. isGuest is that of its invite.
+func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certificate) (isGuest bool, err error) {
+	isGuest, isValid := a.verifyInviteKey(certificate.Generation, certificate.inviteKey, &certificate.inviteSignature)
+	if !isValid || !ed25519.Verify(certificate.inviteKey[:], encodeDeviceStatement(key), certificate.deviceSignature[:]) {
+		return false, ErrInvalidCertificate
 	}
-	return nil
+	return isGuest, nil
 }
 
-// ParseCertificate decodes the result of Certificate.Append, and verifies it for key.
+// ParseCertificate decodes the result of Certificate.Append, and verifies it as a member's for key.
 func (a Authority) ParseCertificate(key model.PublicKey, data []byte) (Certificate, error) {
 	if len(data) != CertificateSize {
 		return Certificate{}, ErrInvalidCertificate
 	}
 	certificate := DecodeCertificate([CertificateSize]byte(data))
-	return certificate, a.VerifyCertificate(key, &certificate)
+	if isGuest, err := a.VerifyCertificate(key, &certificate); isGuest || err != nil {
+		return certificate, ErrInvalidCertificate
+	}
+	return certificate, nil
 }
 
 // GetLatestGeneration returns the highest generation that the administrator is known to have used in the history of policy.
@@ -101,8 +102,12 @@ func containsKey(sortedKeys []model.PublicKey, key model.PublicKey) bool {
 	return isFound
 }
 
-func encodeInviteStatement(generation uint32, key invitePublicKey) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte(inviteDomain), generation), key[:]...)
+func encodeInviteStatement(generation uint32, key invitePublicKey, isGuest bool) []byte {
+	domain := inviteDomain
+	if isGuest {
+		domain = guestInviteDomain
+	}
+	return append(binary.BigEndian.AppendUint32([]byte(domain), generation), key[:]...)
 }
 
 func encodeDeviceStatement(key model.PublicKey) []byte {

@@ -52,6 +52,12 @@ func (d *Device) WithNewInstance() *Device {
 	return assembleDevice(d.Authority, d.privateKey.Bytes(), generateInstance(), d.Certificate)
 }
 
+// IsGuest reports whether the certificate is from an invite for attached devices. It verifies signatures.
+func (d *Device) IsGuest() bool {
+	isGuest, _ := d.Authority.VerifyCertificate(d.Key, &d.Certificate)
+	return isGuest
+}
+
 // ComputeSharedSecret returns the X25519 secret shared with the holder of peerKey.
 func (d *Device) ComputeSharedSecret(peerKey model.PublicKey) ([32]byte, error) {
 	publicKey, err := ecdh.X25519().NewPublicKey(peerKey[:])

@@ -2,7 +2,8 @@
 //
 // The administrator key signs one invite key per generation, and an invite key
 // signs device keys. The resulting certificate proves admission, so a device
-// that has joined does not keep the invite.
+// that has joined does not keep the invite. Each generation has a second invite, whose
+// devices can only attach, with a guest's rights.
 //
 // # IDs and key files
 //

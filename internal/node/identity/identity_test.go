@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -76,10 +77,32 @@ func TestCheckAdmission(t *testing.T) {
 		"other key":             {&otherKey, model.Policy{}, ErrInvalidCertificate},
 		"other generation":      {&otherGeneration, model.Policy{}, ErrInvalidCertificate},
 	} {
-		err := administrator.GetAuthority().CheckAdmission(test.device.Key, test.device.Instance, &test.device.Certificate, &test.policy)
+		_, err := administrator.GetAuthority().VerifyCertificate(test.device.Key, &test.device.Certificate)
+		if test.policy.IsRevoked(test.device.ID) {
+			err = ErrKeyRevoked
+		}
+		err = cmp.Or(err, CheckGeneration(test.device.Key, test.device.Certificate.Generation, &test.policy))
 		if !errors.Is(err, test.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 		}
+	}
+}
+
+func TestGuestInviteKeepsItsKind(t *testing.T) {
+	administrator := NewAdministrator()
+	for expected, issued := range map[bool]*Invite{false: administrator.IssueInvite(2), true: administrator.IssueGuestInvite(2)} {
+		invite, err := ParseInvite(issued.Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		device := NewDevice(invite)
+		_, err = invite.Authority.ParseCertificate(device.Key, device.Certificate.Append(nil))
+		if invite.IsGuest != expected || device.IsGuest() != expected || (err != nil) != expected {
+			t.Errorf("IsGuest is %t for the invite and %t for its device, whose certificate gives %v; expected %t", invite.IsGuest, device.IsGuest(), err, expected)
+		}
+	}
+	if administrator.IssueInvite(2).key.Equal(administrator.IssueGuestInvite(2).key) {
+		t.Error("both invites have one key; expected two")
 	}
 }
 
@@ -163,7 +186,7 @@ func FuzzParseInvite(f *testing.F) {
 			return
 		}
 		device := NewDevice(invite)
-		if err := invite.Authority.VerifyCertificate(device.Key, &device.Certificate); err != nil {
+		if _, err := invite.Authority.VerifyCertificate(device.Key, &device.Certificate); err != nil {
 			t.Errorf("an accepted invite made an invalid certificate: %v", err)
 		}
 	})

@@ -28,8 +28,10 @@ var ErrInvalidInvite = errors.New("invalid invite")
 type Invite struct {
 	Authority  Authority
 	Generation uint32
-	key        ed25519.PrivateKey
-	signature  signature // by the administrator
+	// IsGuest means that it admits only attached devices, with a guest's rights.
+	IsGuest   bool
+	key       ed25519.PrivateKey
+	signature signature // by the administrator
 }
 
 // Encode returns the one-line text form, which is secret.
@@ -71,7 +73,8 @@ func ParseInvite(text string) (*Invite, error) {
 		key:        ed25519.NewKeyFromSeed(body[36:68]),
 		signature:  signature(body[68:]),
 	}
-	if !ed25519.Verify(invite.Authority[:], encodeInviteStatement(invite.Generation, invite.getPublicKey()), invite.signature[:]) {
+	var isValid bool
+	if invite.IsGuest, isValid = invite.Authority.verifyInviteKey(invite.Generation, invite.getPublicKey(), &invite.signature); !isValid {
 		return nil, fmt.Errorf("%w: the administrator's signature does not verify", ErrInvalidInvite)
 	}
 	return invite, nil

@@ -43,6 +43,8 @@ type Message struct {
 	From *model.Peer
 	// Payload is valid only until the handler returns.
 	Payload []byte
+	// IsGuest is the result of Config.IsGuest for the sender.
+	IsGuest bool
 }
 
 // Handler receives the messages of one channel that arrived together. All
@@ -63,6 +65,8 @@ type Config struct {
 	// IsAttached, if set, reports whether a statement is that of an attached device. A session with such a device at either
 	// end takes the direct path, and the router neither sees nor probes it: the device's radio sleeps, and its silence is normal.
 	IsAttached func(statement string) bool
+	// IsGuest, if set, reports whether an admitted device is limited to the channels Proxy and Blob. Such a device counts as attached.
+	IsGuest func(credentials Credentials) bool
 	// OnRejected, if set, reports that the peer at address refused a handshake of
 	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrFeatureLevel, ErrUnknownReason or one of the
 	// admission errors of package identity. It is not authenticated: it may explain a failed join,

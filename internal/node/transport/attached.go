@@ -7,6 +7,12 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
+// classifyDevice applies Config.IsGuest and Config.IsAttached.
+func (t *Transport) classifyDevice(device *remoteDevice) {
+	device.isGuest = t.isGuest != nil && t.isGuest(device.getCredentials())
+	device.isAttached = device.isGuest || t.isAttachedStatement != nil && t.isAttachedStatement(device.statement)
+}
+
 // isRouted reports whether neither end of s, which may be nil, is known to be an attached device; see Config.IsAttached.
 func (t *Transport) isRouted(s *session) bool {
 	return !t.isAttached && (s == nil || !s.device.isAttached)
@@ -18,4 +24,12 @@ func (t *Transport) selectPath(to *model.Peer, s *session, now time.Duration) ro
 		return routing.Choice{}
 	}
 	return t.router.SelectPath(to, now)
+}
+
+// IsGuest reports the result of Config.IsGuest for a device. It is true for one without a session, whose rights are unknown.
+func (t *Transport) IsGuest(id model.DeviceID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	device := t.devices[id]
+	return device == nil || device.isGuest
 }

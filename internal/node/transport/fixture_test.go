@@ -53,7 +53,7 @@ func startEndpoint(t testing.TB, device *identity.Device, address, link string) 
 	for channel := range channelCount {
 		e.SetHandler(channel, func(messages []Message) {
 			for _, message := range messages {
-				e.messages <- receivedMessage{Message{message.From, bytes.Clone(message.Payload)}, channel}
+				e.messages <- receivedMessage{Message{From: message.From, Payload: bytes.Clone(message.Payload)}, channel}
 			}
 		})
 	}

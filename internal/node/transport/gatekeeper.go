@@ -11,9 +11,10 @@ const MaxStatementSize = 255
 type Credentials struct {
 	Device model.DeviceID
 	Key    model.PublicKey
-	// Generation is that of its certificate, and Statement the one in its handshake. Both are zero without a handshake.
-	Generation uint32
-	Statement  string
+	// Generation is the highest of its certificates from members' invites, and GuestGeneration of those from guests' invites.
+	// They stay apart, because whoever has an invite can certify any key. They and Statement are zero without a handshake.
+	Generation, GuestGeneration uint32
+	Statement                   string
 }
 
 // Gatekeeper decides which certified devices get a session. The transport calls it with its mutex held,
@@ -40,9 +41,10 @@ func (t *Transport) RecheckAdmissions() {
 		if t.gatekeeper.CheckAdmission(s.device.getCredentials()) != nil {
 			t.dropSession(s)
 		}
+		t.classifyDevice(s.device)
 	}
 }
 
 func (d *remoteDevice) getCredentials() Credentials {
-	return Credentials{Device: d.id, Key: d.key, Generation: d.generation, Statement: d.statement}
+	return Credentials{Device: d.id, Key: d.key, Generation: d.generation, GuestGeneration: d.guestGeneration, Statement: d.statement}
 }

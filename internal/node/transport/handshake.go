@@ -151,7 +151,6 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	if !t.verifyProof(s, &message, d, now) {
 		return
 	}
-	device.statement = message.statement
 	delete(t.refusedDevices, device.id)
 	if !isKnown {
 		delete(t.candidates, device.id)
@@ -186,10 +185,12 @@ func (t *Transport) verifyCertificate(message *handshake) (*remoteDevice, error)
 	if device == nil {
 		device = t.candidates[id]
 	}
-	if device == nil || message.certificate.Generation > device.generation {
-		if err := t.device.Authority.VerifyCertificate(message.key, &message.certificate); err != nil {
-			return nil, err
-		}
+	if device != nil && message.certificate == device.certificate && message.certificate.Generation != 0 {
+		return device, nil
+	}
+	isGuest, err := t.device.Authority.VerifyCertificate(message.key, &message.certificate)
+	if err != nil {
+		return nil, err
 	}
 	if device == nil {
 		secret, err := t.device.ComputeSharedSecret(message.key)
@@ -202,7 +203,11 @@ func (t *Transport) verifyCertificate(message *handshake) (*remoteDevice, error)
 		device = &remoteDevice{id: id, key: message.key, secret: secret}
 		t.candidates[id] = device
 	}
-	device.generation = max(device.generation, message.certificate.Generation)
+	if device.certificate = message.certificate; isGuest {
+		device.guestGeneration = max(device.guestGeneration, message.certificate.Generation)
+	} else {
+		device.generation = max(device.generation, message.certificate.Generation)
+	}
 	return device, nil
 }
 
@@ -232,7 +237,8 @@ func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now 
 	t.counters.handshakes.Add(1)
 	s.provenSequence = min(s.provenSequence, message.sequence)
 	t.recordReceipt(s, message.sequence, d.route, now)
-	s.device.isAttached = t.isAttachedStatement != nil && t.isAttachedStatement(message.statement)
+	s.device.statement = message.statement
+	t.classifyDevice(s.device)
 	if !d.route.isRelayed() && t.isRouted(s) {
 		t.router.RecordData(s.directPeer, now)
 	}

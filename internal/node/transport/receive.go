@@ -203,5 +203,9 @@ func (t *Transport) handleFrames(s *session, frames []byte, path route, now time
 }
 
 func (t *Transport) deliverMessage(s *session, channel Channel, payload []byte) {
-	t.inbox[channel] = append(t.inbox[channel], Message{From: s.peer, Payload: payload})
+	if s.device.isGuest && channel != Proxy && channel != Blob {
+		t.counters.countDrop(dropNotAdmitted)
+		return
+	}
+	t.inbox[channel] = append(t.inbox[channel], Message{From: s.peer, Payload: payload, IsGuest: s.device.isGuest})
 }

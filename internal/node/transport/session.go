@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/routing"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -30,13 +31,15 @@ const (
 
 // remoteDevice is a device whose key the view or a certificate vouches for.
 type remoteDevice struct {
-	id         model.DeviceID
-	key        model.PublicKey
-	secret     [32]byte
-	generation uint32 // of its certificate; zero if only the view vouched for it
-	statement  string // of its latest proven handshake
-	isAttached bool   // by that statement
-	sessions   []*session
+	id     model.DeviceID
+	key    model.PublicKey
+	secret [32]byte
+	// certificate is the latest that has been verified. The generations are those of Credentials.
+	certificate                 identity.Certificate
+	generation, guestGeneration uint32
+	statement                   string // of its latest proven handshake
+	isAttached, isGuest         bool   // see classifyDevice
+	sessions                    []*session
 	// newest answered the most recent challenge, which was issued at provenAt.
 	newest   *session
 	provenAt time.Duration

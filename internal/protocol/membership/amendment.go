@@ -41,6 +41,8 @@ type Amendment struct {
 	// CommandGeneration, if above the policy's, becomes that, together with Certificates.
 	CommandGeneration uint32
 	Certificates      []model.RenewedCertificate
+	// RenewalSecret replaces the policy's together with the invite, and otherwise only an empty one.
+	RenewalSecret string
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
 	TrustsRestarted bool
@@ -282,7 +284,7 @@ func (a *pendingAmendment) recordDecision(decision *model.Decision) {
 func (a *pendingAmendment) isApplied(view *placement.View) bool {
 	current, amended := &view.Policy, a.makePolicy(view)
 	return !a.ResizesField && a.FeatureLevel <= current.GetFeatureLevel() && slices.Equal(amended.FaultyWorkers, current.FaultyWorkers) &&
-		amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+		amended.RenewalSecret == current.RenewalSecret && amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
 		amended.ForksAbandonedBefore == current.ForksAbandonedBefore && amended.CommandGeneration == current.CommandGeneration &&
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
@@ -296,6 +298,7 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
 	}
 	policy.RevokedKeys = model.MergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
+	policy.RevokedDevices = model.MergeSorted(policy.RevokedDevices, a.Revoked, model.DeviceID.Compare)
 	if a.CommandGeneration > policy.CommandGeneration {
 		policy.CommandGeneration, policy.Certificates = a.CommandGeneration, a.Certificates
 	}
@@ -313,7 +316,9 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	if a.IsRecovery() {
 		policy.TrustedBefore = view.Epoch + 1
 	}
+	policy.RenewalSecret = cmp.Or(policy.RenewalSecret, a.RenewalSecret)
 	if a.InviteGeneration > policy.InviteGeneration {
+		policy.RenewalSecret = cmp.Or(a.RenewalSecret, policy.RenewalSecret)
 		policy.InviteGeneration = a.InviteGeneration
 		policy.RetainedKeys, policy.RetainedDevices = model.ListIdentities(a.listAnsweringMembers(view))
 	}

@@ -49,6 +49,8 @@ type Answer struct {
 	AwaitedDevices []DeviceID
 	// Phases is set for StateCommitted if this submission started the job.
 	Phases *PhaseTimes
+	// JobID is set only on an attached device, whose proxy may need it to fetch the output. It is not encoded.
+	JobID string
 }
 
 // Status is a device's health.

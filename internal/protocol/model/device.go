@@ -120,7 +120,7 @@ type Policy struct {
 	RetainedDevices []DeviceID
 	// RevokedKeys, sorted, are refused permanently.
 	RevokedKeys []KeyFingerprint
-	// RevokedDevices has no use. One earlier release has stored it, and the hashes of its views cover it.
+	// RevokedDevices, sorted, are the IDs that this history's revocations have named. Only the application reads them.
 	RevokedDevices []DeviceID
 	// AbandonedDevices, sorted, were given up by the severe recovery step.
 	AbandonedDevices []DeviceID
@@ -141,6 +141,8 @@ type Policy struct {
 	CommandGeneration uint32
 	// Certificates are those that the latest command has issued to members. They prove to another history that it was the later one.
 	Certificates []RenewedCertificate
+	// RenewalSecret, which may be empty, is the key with which the drivers of members renew the certificates of attached devices.
+	RenewalSecret string
 }
 
 // MaxRenewedCertificates bounds Policy.Certificates to 5.5 KB. One holder in range of another history suffices.

@@ -35,6 +35,7 @@ func codePolicyFields(c *coder, policy *model.Policy) {
 	codeField(c, 24, &policy.ForksAbandonedBefore, codeUint)
 	codeField(c, 25, &policy.CommandGeneration, codeUint)
 	codeListField(c, 26, &policy.Certificates, codeRenewedCertificate)
+	codeStringField(c, 27, &policy.RenewalSecret)
 }
 
 // Tag 16 is retired.

@@ -29,9 +29,13 @@ type ProxyPong struct {
 	IsNear, HasWorkers                  bool
 	Epoch                               model.Epoch
 	MemberCount, AbsentCount, FieldSize uint32
-	// Policy lacks the lists that have an entry for each member. It is nil if the ping had PolicyDigest.
+	// IsGuest means that the member gives the device only a guest's rights.
+	IsGuest bool
+	// Policy lacks the secret, and the lists that have an entry for each member. It is nil if the ping had PolicyDigest.
 	PolicyDigest uint64
 	Policy       *model.Policy
+	// RenewalToken, which comes with Policy, keeps the device admitted after its invite has been replaced.
+	RenewalToken string
 	// Referrals are the addresses of members, the preferred ones first. The first NearCount are in the device's site.
 	Referrals []string
 	NearCount uint32
@@ -44,11 +48,12 @@ func codeProxyPing(c *coder, ping *ProxyPing) {
 }
 
 func codeProxyPong(c *coder, pong *ProxyPong) {
-	codeFlags(c, &pong.IsMember, &pong.HasQuorum, &pong.HasMajority, &pong.HasDiskSpace, &pong.IsNear, &pong.HasWorkers)
+	codeFlags(c, &pong.IsMember, &pong.HasQuorum, &pong.HasMajority, &pong.HasDiskSpace, &pong.IsNear, &pong.HasWorkers, &pong.IsGuest)
 	codeUint(c, &pong.Epoch)
 	codeSparseUints(c, &pong.MemberCount, &pong.AbsentCount, &pong.FieldSize, &pong.NearCount)
 	codeRandomUint(c, &pong.PolicyDigest)
 	codeOptional(c, &pong.Policy, codePolicy)
+	codeIf(c, pong.Policy != nil, &pong.RenewalToken, codeString)
 	codeList(c, &pong.Referrals, codeString)
 }
 
@@ -57,10 +62,10 @@ type ProxyOperation uint8
 
 // The operations. Each is safe to repeat, at any member.
 const (
-	ProxySubmit        ProxyOperation = iota // Job and WaitMillis; Answer
+	ProxySubmit        ProxyOperation = iota // Job, Proofs and WaitMillis; Answer
 	ProxyRead                                // Job.ID and WaitMillis; Answer
 	ProxyDescribe                            // Job.ID; Description
-	ProxyFetchOutput                         // Answer; the proxy then has the blob
+	ProxyFetchOutput                         // Job.ID and Answer; the proxy then has the blob
 	ProxyListPage                            // Filter and From; Page
 	ProxyUpdateCatalog                       // Change and CatalogDigest; Cause, CatalogDigest and Catalog
 	ProxyQueryMembers                        // Query; QueryResult
@@ -75,11 +80,13 @@ type ProxyRequest struct {
 	Operation                             ProxyOperation
 	BypassesLoadLimits, AllowsDiskReserve bool
 	Job                                   model.Job
-	WaitMillis                            uint32
-	Answer                                model.Answer
-	Filter                                model.ListFilter
-	From                                  model.JobKey
-	Change                                model.CatalogChange
+	// Proofs shows that a guest has the inputs of Job that are blobs.
+	Proofs     []model.Digest
+	WaitMillis uint32
+	Answer     model.Answer
+	Filter     model.ListFilter
+	From       model.JobKey
+	Change     model.CatalogChange
 	// CatalogDigest is that of the catalog that the device has.
 	CatalogDigest model.Digest
 	Query         model.Query
@@ -119,9 +126,11 @@ func codeProxyRequest(c *coder, request *ProxyRequest) {
 	switch request.Operation {
 	case ProxySubmit:
 		codeJob(c, &request.Job)
+		codeList(c, &request.Proofs, codeDigest)
 	case ProxyRead, ProxyDescribe:
 		codeString(c, &request.Job.ID)
 	case ProxyFetchOutput:
+		codeString(c, &request.Job.ID)
 		codeAnswer(c, &request.Answer)
 	case ProxyListPage:
 		codeProxyFilter(c, &request.Filter)

@@ -28,14 +28,14 @@ func requireRoundTrip[T any](t *testing.T, format Format[T], value T) {
 // A field that a model type gains must also reach attached devices.
 func TestEveryProxyFieldSurvivesEncoding(t *testing.T) {
 	answer := makeFilledValue[model.Answer]()
-	answer.State = model.StateCommitted
+	answer.State, answer.JobID = model.StateCommitted, ""
 	requireRoundTrip(t, ProxyPingFormat, makeFilledValue[ProxyPing]())
 	requireRoundTrip(t, ProxyPongFormat, makeFilledValue[ProxyPong]())
 	for _, request := range []ProxyRequest{
-		{Operation: ProxySubmit, Job: makeFilledValue[model.Job](), WaitMillis: 5, BypassesLoadLimits: true},
+		{Operation: ProxySubmit, Job: makeFilledValue[model.Job](), Proofs: []model.Digest{{1}}, WaitMillis: 5, BypassesLoadLimits: true},
 		{Operation: ProxyRead, Job: model.Job{ID: "id"}, AllowsDiskReserve: true},
 		{Operation: ProxyDescribe, Job: model.Job{ID: "id"}},
-		{Operation: ProxyFetchOutput, Answer: answer},
+		{Operation: ProxyFetchOutput, Job: model.Job{ID: "id"}, Answer: answer},
 		{Operation: ProxyListPage, Filter: makeFilledValue[model.ListFilter](), From: model.JobKey{1}},
 		{Operation: ProxyUpdateCatalog, Change: makeFilledValue[model.CatalogChange](), CatalogDigest: model.Digest{1}},
 		{Operation: ProxyQueryMembers, Query: makeFilledValue[model.Query]()},

@@ -87,6 +87,8 @@ type Event struct {
 	IsSeparate  bool      `json:"separate,omitempty"`
 	Device      string    `json:"device,omitempty"` // see FormatDevice
 	DeviceName  string    `json:"device_name,omitempty"`
+	// Key, in a registration, is the fingerprint of the device's key.
+	Key string `json:"key,omitempty"`
 	// RecoveryEpoch is the writer's model.Policy.AbandonedBefore.
 	RecoveryEpoch uint64 `json:"recovery,omitempty"`
 	// IsConverted marks a file of an earlier release. It repeats no other such file but CopyOf.

@@ -18,6 +18,8 @@ type Conditions struct {
 	// AwaitsAllDevices makes each of Devices a sender, because the mesh is small enough to let all of them queue sheets.
 	AwaitsAllDevices bool
 	HasRefusedFork   bool
+	// RevokedKeys has those of Event.Key that can never deliver.
+	RevokedKeys []string
 	// RecoveryEpoch is model.Policy.AbandonedBefore.
 	RecoveryEpoch uint64
 }
@@ -25,7 +27,8 @@ type Conditions struct {
 // DeviceState is the evidence about one device. It must precede the reading of the
 // events, so that a sheet that leaves an outbox meanwhile is in one of the two.
 type DeviceState struct {
-	Name string
+	// Key is as in Event. It is empty if the state sums up several devices.
+	Name, Key string
 	// AbsentSince is the first view in which it was not present, or 0.
 	AbsentSince uint64
 	IsRevoked   bool
@@ -39,6 +42,17 @@ type Sender struct {
 	// Number is that of its latest registration.
 	Number  int
 	Absence Absence
+	key     string // of its registrations
+}
+
+// findState ignores another device with the sender's eight digits, unless that has unsent sheets.
+func (s *Sender) findState(conditions Conditions) (state DeviceState, isKnown bool) {
+	state, isKnown = conditions.Devices[s.Device]
+	if s.key != "" && state.Key != "" && s.key != state.Key && !state.HasUnsentSheets {
+		state, isKnown = DeviceState{}, false
+	}
+	state.IsRevoked = state.IsRevoked || slices.Contains(conditions.RevokedKeys, s.key)
+	return state, isKnown
 }
 
 // ListAbsentDevices returns the devices that an acceptance names.
@@ -93,7 +107,7 @@ func (r *Resolution) ListSenders(day string, conditions Conditions) map[string]*
 	}
 	for _, event := range r.byAction[ActionRegister] {
 		sender := add(event.Device, event.DeviceName)
-		sender.Number = max(sender.Number, event.Number)
+		sender.Number, sender.key = max(sender.Number, event.Number), cmp.Or(event.Key, sender.key)
 	}
 	for _, event := range r.byAction[ActionRetire] {
 		if sender := senders[event.Device]; sender != nil && event.Number >= sender.Number && !conditions.Devices[event.Device].HasUnsentSheets {
@@ -120,7 +134,7 @@ func (r *Resolution) ListUnfinished(day string, conditions Conditions) []*Sender
 	}
 	var unfinished []*Sender
 	for _, device := range slices.Sorted(maps.Keys(senders)) {
-		if !conditions.Devices[device].IsRevoked { // it can never deliver
+		if state, _ := senders[device].findState(conditions); !state.IsRevoked { // it can never deliver
 			unfinished = append(unfinished, senders[device])
 		}
 	}
@@ -131,10 +145,10 @@ func (r *Resolution) ListUnfinished(day string, conditions Conditions) []*Sender
 func (r *Resolution) ListAwaited(day string, conditions Conditions) []*Sender {
 	acceptances := r.getSiteList(day).acceptances
 	return slices.DeleteFunc(r.ListUnfinished(day, conditions), func(sender *Sender) bool {
-		if state := conditions.Devices[sender.Device]; state.HasAnswered {
+		state, isInView := sender.findState(conditions)
+		if state.HasAnswered {
 			return !state.HasUnsentSheets
 		}
-		_, isInView := conditions.Devices[sender.Device]
 		return slices.ContainsFunc(acceptances, func(acceptance *Event) bool {
 			return slices.ContainsFunc(acceptance.Absences, func(accepted Absence) bool { return accepted.covers(sender.Absence, isInView) })
 		})

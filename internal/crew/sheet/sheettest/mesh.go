@@ -157,6 +157,11 @@ func (d *Device) GetView() node.View {
 	return view
 }
 
+// ReplaceDeviceID fails, as on any member.
+func (*Device) ReplaceDeviceID() error { return errors.ErrUnsupported }
+
+func (*Device) IsAttached() bool { return false }
+
 func (*Device) SetAnswersQueries(bool) {}
 
 // SetQueryResponder keeps the function.
