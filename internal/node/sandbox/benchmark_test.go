@@ -113,3 +113,15 @@ func BenchmarkGoGuest(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLoad is the part of BenchmarkColdStart that reads the cache.
+func BenchmarkLoad(b *testing.B) {
+	request, cache := makeRequest(b, loadModule(b, "tally"), nil), diskCache{b.TempDir()}
+	requireNoError(b, compileProgram(cache, request.Program, request.ProgramPath))
+	for b.Loop() {
+		program, err := loadProgram(cache, request.Program)
+		requireNoError(b, err)
+		requireNoError(b, program.close())
+	}
+	b.ReportMetric(float64(measureEntry(cache.getEntryPath(request.Program.Digest)))/1e6, "entry-MB")
+}
