@@ -21,6 +21,11 @@ var (
 	errSilent = errors.New("the peer is silent")
 )
 
+// IsUnfit reports whether another member may lack the cause of a proxy's refusal.
+func IsUnfit(cause model.Cause) bool {
+	return cause == model.CauseNotMember || cause == model.CauseNoMajority || cause == model.CauseDiskFull
+}
+
 // connection is the time for which calls go to one device.
 type connection struct {
 	peer *model.Peer

@@ -19,6 +19,7 @@ const (
 // backhaulProfile describes the link that all messages from one site to the others share. It ignores priorities.
 type backhaulProfile struct {
 	bitsPerSecond   int64         // 0 means that sites share nothing
+	siteRates       []int64       // replaces bitsPerSecond, by site
 	queueTime       time.Duration // of the tail-drop queue
 	lossProbability float64       // per datagram, in addition to that of linkProfile
 }
@@ -57,8 +58,12 @@ func (s *simulation) getBackhaul(site int) *backhaul {
 	return s.backhauls[site]
 }
 
-func (s *simulation) getBackhaulTime(size int) time.Duration {
-	return time.Duration(int64(size) * 8 * int64(time.Second) / s.link.backhaul.bitsPerSecond)
+func (s *simulation) getBackhaulTime(site, size int) time.Duration {
+	rate := s.link.backhaul.bitsPerSecond
+	if site < len(s.link.backhaul.siteRates) {
+		rate = s.link.backhaul.siteRates[site]
+	}
+	return time.Duration(int64(size) * 8 * int64(time.Second) / rate)
 }
 
 // startCrossing sends arrival, whose last byte leaves sender at departureTime, through the sender's backhaul.
@@ -115,7 +120,7 @@ func (c *crossing) enqueueDatagram() {
 // reserveBackhaul queues one datagram of size bytes, and returns the time at which the queue ahead of it and it have left.
 func (s *simulation) reserveBackhaul(site, size int, messageType reflect.Type) (exitTime time.Duration, hasRoom bool) {
 	link := s.getBackhaul(site)
-	exitTime = max(link.freeTime, s.now) + s.getBackhaulTime(size)
+	exitTime = max(link.freeTime, s.now) + s.getBackhaulTime(site, size)
 	if link.freeTime > s.now && exitTime-s.now > s.link.backhaul.queueTime {
 		link.dropped.add(size)
 		return link.freeTime, false
@@ -130,7 +135,7 @@ func (s *simulation) reserveBackhaul(site, size int, messageType reflect.Type) (
 // Blobs have a congestion control of their own, so they delay no message.
 func (s *simulation) reserveBackhaulBlobTime(site, size int) time.Duration {
 	link := s.getBackhaul(site)
-	link.blobFreeTime = max(link.blobFreeTime, link.freeTime, s.now) + s.getBackhaulTime(size)
+	link.blobFreeTime = max(link.blobFreeTime, link.freeTime, s.now) + s.getBackhaulTime(site, size)
 	s.backhaulBlobBytes += int64(size)
 	return link.blobFreeTime
 }

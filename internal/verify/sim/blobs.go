@@ -45,7 +45,7 @@ func (p *process) storeBlob(ref model.BlobRef) {
 	delete(p.device.damagedBlobs, ref.Digest)
 	delete(p.unverifiedBlobs, ref.Digest)
 	delete(p.unreadableBlobs, ref.Digest)
-	if s.blobGracePeriod > 0 && !p.isCollectorScheduled {
+	if s.blobGracePeriod > 0 && p.attachment == nil && !p.isCollectorScheduled {
 		p.isCollectorScheduled = true
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
 	}
@@ -288,8 +288,16 @@ func (s *simulation) reduceMTU(d *device, duration time.Duration) {
 
 // exceedsMTU reports whether envelope is lost between p and receiver for its size.
 func (p *process) exceedsMTU(receiver *slot, envelope wire.Envelope) bool {
-	_, isRouting := envelope.Message.(*routingMessage)
-	return !isRouting && p.now < max(p.device.slot.smallMTUUntil, receiver.smallMTUUntil) && len(wire.AppendEnvelope(nil, p.peer, envelope)) > maxSmallMessageSize
+	if p.now >= max(p.device.slot.smallMTUUntil, receiver.smallMTUUntil) {
+		return false
+	}
+	switch message := envelope.Message.(type) {
+	case *routingMessage:
+		return false
+	case *proxyFrame:
+		return len(message.data) > maxSmallMessageSize
+	}
+	return len(wire.AppendEnvelope(nil, p.peer, envelope)) > maxSmallMessageSize
 }
 
 func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
@@ -300,7 +308,7 @@ func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
 	if source.process == nil || source.process.isPaused() || !source.process.HasBlobFile(ref) {
 		return false
 	}
-	if p.paths != nil && source.process != p {
+	if p.paths != nil && source.process.paths != nil && source.process != p {
 		return p.paths.passesDatagram(source.process) && source.process.paths.passesDatagram(p)
 	}
 	return s.isConnected(source.slot, local) && s.isConnected(local, source.slot)

@@ -62,6 +62,9 @@ func (s *simulation) measureFailover(label string, isVictim func(*device) bool) 
 	seconds := make([][]time.Duration, failoverTime/time.Second)
 	for _, measured := range s.statistics.samples {
 		age := measured.startTime - failureTime
+		if s.regionSites != nil && (s.classifyOrigin(&measured) != "direct" || measured.origin.isSwitchedOff) {
+			continue
+		}
 		if age >= 0 && age < failoverTime && !slices.ContainsFunc(victims, func(d *device) bool { return d.slot == measured.origin }) {
 			seconds[age/time.Second] = append(seconds[age/time.Second], measured.latency)
 		}

@@ -32,6 +32,7 @@ type loadProfile struct {
 	maxAttemptCount   int           // of a job that is not saved; 0 retries until clientTimeout
 	movesOnRefusal    bool          // the client repeats a refused request through another device
 	program           model.BlobRef // the default is sharedProgram
+	submitters        []*slot       // the default is the slots of the members
 	onCommitted       func(*client, *model.Outcome)
 }
 
@@ -61,6 +62,9 @@ type client struct {
 // startLoad submits jobs for duration.
 func (s *simulation) startLoad(profile loadProfile, duration time.Duration) {
 	submitters := slices.Clone(s.slots)
+	if profile.submitters != nil {
+		submitters = slices.Clone(profile.submitters)
+	}
 	shuffleSlice(s.random, submitters)
 	cumulativeWeights, totalWeight := make([]float64, len(submitters)), 0.0
 	for rank := range submitters {
@@ -72,7 +76,7 @@ func (s *simulation) startLoad(profile loadProfile, duration time.Duration) {
 		job := s.createJob()
 		first := s.createClient(&profile, job, submitters[rank])
 		first.sampleIndex = len(s.statistics.samples)
-		s.statistics.samples = append(s.statistics.samples, sample{startTime: s.now, latency: never, origin: first.slot, isIsolated: s.isCutOff(first.slot)})
+		s.statistics.samples = append(s.statistics.samples, sample{startTime: s.now, latency: never, origin: first.slot, isIsolated: s.isCutOff(first.slot), isPhoto: profile.program == photoProgram})
 		first.sendRequest()
 		if s.random.drawChance(profile.rivalProbability) {
 			s.createClient(&profile, job, drawChoice(s.random, s.slots...)).sendRequest()
@@ -93,7 +97,7 @@ func (s *simulation) createClient(profile *loadProfile, job *trackedJob, origin 
 func (c *client) selectProcess() *process {
 	s := c.simulation
 	isUsable := func(p *process) bool {
-		return p.isMember() && isJoined(p) && p.acceptsClients() && s.isConnected(c.slot, p.device.slot) && s.isConnected(p.device.slot, c.slot)
+		return (p.attachment != nil || p.isMember() && isJoined(p)) && p.acceptsClients() && s.isConnected(c.slot, p.device.slot) && s.isConnected(p.device.slot, c.slot)
 	}
 	var local *process
 	if c.slot.device != nil {
@@ -102,7 +106,7 @@ func (c *client) selectProcess() *process {
 	if local != nil && (s.isCutOff(c.slot) || isUsable(local)) {
 		return local
 	}
-	if other := s.drawProcess(isUsable); other != nil {
+	if other := s.drawNearbyProcess(c.slot, isUsable); other != nil {
 		return other
 	}
 	return local

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 	"cepheid.example/ceres/internal/verify/history"
 )
 
@@ -66,7 +67,11 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 		}
 		if payload == nil {
 			p.tracef("%s gets a read of %s (shard %d, wait %v)", p.device.name, job.id, job.key.GetShard(), wait)
-			cancel = p.core.Read(job.id, wait, handleAnswer)
+			if p.attachment != nil {
+				cancel = p.attachment.forwardRequest(wire.ProxyRead, &model.Job{ID: job.id}, wait, handleAnswer)
+			} else {
+				cancel = p.core.Read(job.id, wait, handleAnswer)
+			}
 			return
 		}
 		p.tracef("%s gets a submission of %s (shard %d, spec-%x, wait %v)", p.device.name, job.id, job.key.GetShard(), payload.Spec.Input.Digest[:2], wait)
@@ -75,7 +80,11 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 		}
 		submitted := *payload
 		submitted.Origin = model.Origin{Device: p.device.id, UnixSeconds: 1 + uint32(r.operationIndex)}
-		cancel = p.core.Submit(&submitted, wait, handleAnswer)
+		if p.attachment != nil {
+			cancel = p.attachment.forwardRequest(wire.ProxySubmit, &submitted, wait, handleAnswer)
+		} else {
+			cancel = p.core.Submit(&submitted, wait, handleAnswer)
+		}
 	})
 	return func() { p.scheduleCallback(2*time.Microsecond, func() { cancel() }) }
 }

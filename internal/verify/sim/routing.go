@@ -56,7 +56,7 @@ type hop struct {
 func (p *process) startRouter() {
 	s := p.simulation
 	p.paths = &pathDriver{process: p, directPeers: map[model.DeviceID]*model.Peer{}, secondPortPeers: map[string]bool{}}
-	p.paths.router = routing.New(model.Member{Peer: *p.peer}, p.paths, rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())))
+	p.paths.router = routing.New(model.Member{Peer: *p.peer, Site: s.getSiteLabel(p.device.slot)}, p.paths, rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())))
 	if slot := p.device.slot; s.topology.isChain && s.isHub(slot) && slot.site > 0 {
 		p.paths.router.SetSubnets([]netip.Prefix{netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", slot.site-1))})
 	}
@@ -126,7 +126,7 @@ func (d *pathDriver) addressArrivalFrom(arrival *event, to *model.Peer, usesSeco
 	}
 	destination, source := d.simulation.routeDatagram(d.device, source, to.Address)
 	receiver := d.simulation.findOwner(destination)
-	if receiver != nil && receiver.process != nil {
+	if receiver != nil && receiver.process != nil && receiver.process.paths != nil {
 		receiver.process.paths.secondPortPeers[source] = destination != receiver.address
 	}
 	if receiver != nil && receiver.id != to.Device && to.Device != (model.DeviceID{}) {

@@ -24,7 +24,7 @@ func (s *simulation) foundMesh(deviceCount int) {
 		d.foundingIncarnation = model.Incarnation(s.random.Uint64() | 1)
 		workerCount, speed := s.executor.getCapacity(d.slot)
 		peer := model.Peer{Device: d.id, Key: d.key, Incarnation: d.foundingIncarnation, Address: d.address}
-		members = append(members, &model.Member{Peer: peer, Workers: workerCount, Speed: speed, Platform: s.executor.getPlatform(target), IsRemote: target.isRemote})
+		members = append(members, &model.Member{Peer: peer, Site: s.getSiteLabel(target), Workers: workerCount, Speed: speed, Platform: s.executor.getPlatform(target), IsRemote: target.isRemote})
 	}
 	slices.SortFunc(members, func(a, b *model.Member) int { return a.Device.Compare(b.Device) })
 	// The disks hold only the hash, by which the cache finds the view, so that no device decodes all members.

@@ -20,7 +20,7 @@ const (
 )
 
 func (s *simulation) isStableSlot(target *slot) bool {
-	return target.index/max(1, s.link.siteCount)%stableSlotPeriod == 0
+	return target.host%stableSlotPeriod == 0
 }
 
 func (s *simulation) getTuning(target *slot) machine.Tuning {

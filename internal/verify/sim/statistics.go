@@ -48,6 +48,7 @@ type sample struct {
 	isRefused   bool          // at least once
 	refusalTime time.Duration // from startTime to the last refusal
 	origin      *slot
+	isPhoto     bool
 	isIsolated  bool // submitted on a minority side
 }
 

@@ -136,7 +136,7 @@ func (s *simulation) rebindSite(site int) {
 }
 
 func (s *simulation) isHub(candidate *slot) bool {
-	return candidate.index/max(1, s.link.siteCount) < s.topology.hubCount
+	return candidate.host < s.topology.hubCount
 }
 
 // sharesSubnet reports whether datagrams pass between two slots without a router.

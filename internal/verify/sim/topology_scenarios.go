@@ -71,16 +71,18 @@ func (s *simulation) keepTopologyIfConnected() {
 	}
 }
 
-// useCamps selects sites behind routers of all kinds. Three in ten, and the first, are routed.
+// campKinds repeats over the sites. Three in ten, and the first, are routed.
+var campKinds = []siteKind{
+	siteRouted, sitePreservingNAT, siteRandomNAT, sitePreservingNAT, siteRouted,
+	sitePreservingNAT, siteFirewalled, siteRouted, sitePreservingNAT, sitePreservingNAT,
+}
+
+// useCamps selects sites behind routers of all kinds.
 func (s *simulation) useCamps() {
-	pattern := []siteKind{
-		siteRouted, sitePreservingNAT, siteRandomNAT, sitePreservingNAT, siteRouted,
-		sitePreservingNAT, siteFirewalled, siteRouted, sitePreservingNAT, sitePreservingNAT,
-	}
 	s.useLocalSites(cmp.Or(s.options.SiteCount, 10))
 	s.topology = &topology{hubCount: 2}
 	for site := range s.link.siteCount {
-		s.topology.kinds = append(s.topology.kinds, pattern[site%len(pattern)])
+		s.topology.kinds = append(s.topology.kinds, campKinds[site%len(campKinds)])
 	}
 }
 
