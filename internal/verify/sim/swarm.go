@@ -65,6 +65,7 @@ func runSwarm(s *simulation) {
 	if selected == nil || s.random.drawChance(0.4) {
 		w.startListings(duration)
 		w.startFaults(duration)
+		w.startAttachedDevices(duration)
 	}
 	if s.hasRestrictedTopology() {
 		w.startTopologyFaults(duration)
@@ -72,6 +73,7 @@ func runSwarm(s *simulation) {
 	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)
 	s.stopFaults()
+	s.stopAttachedDevices()
 	if s.hasRestrictedTopology() {
 		s.keepTopologyIfConnected()
 	} else {
@@ -86,6 +88,7 @@ func runSwarm(s *simulation) {
 	s.verifyRecovery()
 	s.verifyMerge()
 	s.verifyRecomputation()
+	s.verifyAttachedDevices()
 	s.checkDisks()
 }
 
