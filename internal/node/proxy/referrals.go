@@ -32,6 +32,14 @@ func SelectReferrals(members []*model.Member, device *model.Member) (addresses [
 		weight uint64
 	}
 	var near, far []candidate
+	// A member answers many pings in a morning, so it sorts only the candidates that it may return.
+	insertCandidate := func(best []candidate, added candidate) []candidate {
+		if len(best) == maxReferrals && added.weight >= best[maxReferrals-1].weight {
+			return best
+		}
+		index, _ := slices.BinarySearchFunc(best, added, func(left, right candidate) int { return cmp.Compare(left.weight, right.weight) })
+		return slices.Insert(best[:min(len(best), maxReferrals-1)], index, added)
+	}
 	for _, member := range members {
 		weight := rand.NewPCG(binary.BigEndian.Uint64(device.Device[:]), binary.BigEndian.Uint64(member.Device[:])).Uint64() >> 1
 		if member.IsSlow {
@@ -40,13 +48,10 @@ func SelectReferrals(members []*model.Member, device *model.Member) (addresses [
 		switch {
 		case member.IsAbsent():
 		case IsNear(member, device):
-			near = append(near, candidate{member, weight})
+			near = insertCandidate(near, candidate{member, weight})
 		default:
-			far = append(far, candidate{member, weight})
+			far = insertCandidate(far, candidate{member, weight})
 		}
-	}
-	for _, candidates := range [][]candidate{near, far} {
-		slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.weight, right.weight) })
 	}
 	nearCount = min(len(near), max(maxNearReferrals, maxReferrals-len(far)))
 	for _, selected := range slices.Concat(near[:nearCount], far[:min(len(far), maxReferrals-nearCount)]) {
