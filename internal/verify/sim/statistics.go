@@ -80,13 +80,20 @@ func sortByByteCount(trafficByType map[reflect.Type]Traffic) []reflect.Type {
 
 // takeTraffic returns the counts of all lanes and resets them.
 func (s *simulation) takeTraffic() map[reflect.Type]Traffic {
+	totals := s.sumTraffic()
+	for _, l := range s.listLanes() {
+		clear(l.traffic)
+	}
+	return totals
+}
+
+func (s *simulation) sumTraffic() map[reflect.Type]Traffic {
 	totals := map[reflect.Type]Traffic{}
 	for _, l := range s.listLanes() {
 		for messageType, traffic := range l.traffic {
 			total := totals[messageType]
 			totals[messageType] = Traffic{total.MessageCount + traffic.MessageCount, total.ByteCount + traffic.ByteCount}
 		}
-		clear(l.traffic)
 	}
 	return totals
 }
@@ -101,6 +108,9 @@ func (s *simulation) finishStatistics() Statistics {
 
 func (s *simulation) addNote(format string, arguments ...any) {
 	s.statistics.Notes = append(s.statistics.Notes, fmt.Sprintf(format, arguments...))
+	if s.options.Timeline != nil {
+		fmt.Fprintf(s.options.Timeline, format+"\n", arguments...)
+	}
 }
 
 func getQuantile(sorted []time.Duration, quantile float64) time.Duration {
