@@ -68,7 +68,7 @@ func (a *attachment) forward(ctx context.Context, request wire.ProxyRequest, wai
 		if err != nil {
 			return err
 		}
-		if cause := getResponseCause(decoded); cause == model.CauseNotMember || cause == model.CauseNoMajority || cause == model.CauseDiskFull {
+		if proxy.IsUnfit(getResponseCause(decoded)) {
 			err = proxy.ErrUnfit
 		} else if finish != nil {
 			if err := finish(ctx, []model.Peer{*member}); err != nil {

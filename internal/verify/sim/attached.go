@@ -107,7 +107,8 @@ func (a *attachment) forwardRequest(operation wire.ProxyOperation, job *model.Jo
 	}
 	a.selector.StartProxyCall(call)
 	return func() {
-		if call.Cancel(); !isAnswered {
+		call.Cancel()
+		if !isAnswered {
 			call.OnDone(nil)
 		}
 	}
