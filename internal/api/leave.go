@@ -150,9 +150,7 @@ func describeDeparture(status *node.Status, shardCount int) string {
 		state = "is no longer a member, but is needed"
 	}
 	description := fmt.Sprintf("this device %s until the others hold the jobs and outputs of %d more shards", state, shardCount)
-	if status.IsLeavingFullGroup {
-		description += ", which may take `ceres leave` on the other devices that report `disk_low` too"
-	} else if devices := status.DepartureLowDiskDevices; len(devices) > 0 {
+	if devices := status.DepartureLowDiskDevices; len(devices) > 0 {
 		description += fmt.Sprintf(", for which too few have disk space (device %.8s, and perhaps others); "+
 			"free space on the devices that report `disk_low` or `disk_full`, raise their --disk-budget, or run `ceres leave` on them first", devices[0])
 	}

@@ -171,6 +171,14 @@ func (h host) ClaimRepairSpace(size int, canUseReserve bool) bool {
 	return true
 }
 
+func (h host) GetDiskHeadroom() float64 {
+	m := h.disk
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refresh()
+	return float64(m.freeSize-m.getLowMargin()) / float64(m.reserve)
+}
+
 // expire makes the next call measure again.
 func (m *diskMonitor) expire() {
 	m.mutex.Lock()

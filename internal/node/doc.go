@@ -45,8 +45,8 @@
 //
 //   - Below 1.5 times the reserve: The disk is low. Repair copies no committed output. The device
 //     deletes every unreferenced blob and cached program that has been unused for 2 s, drops the former
-//     shards that a majority of their group has copied, and compacts the store.
-//   - Below 1.25 times the reserve: Repair copies no further shard, and ceres status reports disk_low.
+//     shards that a majority of their group has copied, and compacts the store. It limits its shards (C9).
+//   - Below 1.25 times the reserve: Repair copies no further shard.
 //     It still fetches up to 16 missed records of a shard that the device had, and any shard in which a
 //     saved job is stalled.
 //   - Below the reserve: New jobs are refused.

@@ -9,7 +9,7 @@
 //	B1, B2            barrier and tree; membership answers the rounds
 //	B3                presence
 //	B4, B5            membership issues and stores the marks; register uses them
-//	C1 to C11         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
+//	C1 to C9          repair; coverage decides C3, and restore fetches the blobs of C6
 //	N1 to N3          catalog; model has its merge
 //	O1 to O7          scheduler
 //

@@ -10,7 +10,7 @@ import (
 // DisputeCommitted moves record, the committed one of key, to the disputed records (C7).
 func (l *Ledger) DisputeCommitted(key model.JobKey, record *model.Record) {
 	l.removeCommitted(key, record)
-	l.putDisputed(record)
+	l.PutDisputed(record)
 	if epochs := l.ListBranchEpochs(); len(epochs) > 0 {
 		l.putBranchVersion(epochs[len(epochs)-1], record)
 	}
@@ -18,7 +18,7 @@ func (l *Ledger) DisputeCommitted(key model.JobKey, record *model.Record) {
 
 // DisputeSaved adds the Saved that record holds or has replaced to the disputed records (C7).
 func (l *Ledger) DisputeSaved(record *model.Record) {
-	l.putDisputed(&model.Record{Job: record.Job, Ballot: record.Ballot, Receipt: record.Receipt})
+	l.PutDisputed(&model.Record{Job: record.Job, Ballot: record.Ballot, Receipt: record.Receipt})
 }
 
 func (l *Ledger) removeCommitted(key model.JobKey, record *model.Record) {
@@ -32,7 +32,8 @@ func (l *Ledger) removeCommitted(key model.JobKey, record *model.Record) {
 	l.storeSummary(shard, summary)
 }
 
-func (l *Ledger) putDisputed(record *model.Record) {
+// PutDisputed adds record to the disputed records (C7).
+func (l *Ledger) PutDisputed(record *model.Record) {
 	setValue(l, wire.RecordFormat, makeDisputedKey(record), record)
 }
 

@@ -11,7 +11,7 @@
 //	j SHARD PROGRAM ID    the same, by the first 8 bytes of the program's digest and the job ID
 //	j SHARD               present if j has all committed records of the shard
 //	b KEY                 blob output of a committed record
-//	x KEY DIGEST          overflow copy of an output (C9), which needs no record
+//	x KEY DIGEST          output that store format 3 has kept without its record
 //	q KEY EXECUTION       record from before a recovery or from a lost fork, which is proposed again
 //	s SHARD               summary of the committed records below a sequence
 //	h SHARD               coverage

@@ -96,25 +96,25 @@ func (l *Ledger) disputeForkedRecords(shard model.Shard, branchEpochs []model.Ep
 		}
 		return true
 	})
-	putDisputed := func(record *model.Record) {
+	PutDisputed := func(record *model.Record) {
 		if isForked(record) {
 			record.Ballot, record.Receipt = l.findSharedBallot(record, branchEpochs, sharedEpoch), nil
 		}
-		l.putDisputed(record)
+		l.PutDisputed(record)
 	}
 	for _, record := range pending {
 		if isForked(record) {
 			l.DeletePending(model.HashJobID(record.ID))
 		}
-		putDisputed(record)
+		PutDisputed(record)
 	}
 	// An earlier dispute has the same key as its pending record, and must keep its committed flag.
 	for _, record := range disputed {
-		putDisputed(record)
+		PutDisputed(record)
 	}
 	for _, record := range committed {
 		l.removeCommitted(model.HashJobID(record.ID), record)
-		putDisputed(record)
+		PutDisputed(record)
 	}
 	return len(disputed) + len(pending) + len(committed)
 }

@@ -16,14 +16,9 @@ func (l *Ledger) HasOutputBlob(output wire.JobOutput) bool {
 	return ref != nil && *ref == output.Ref
 }
 
-// HasOverflowCopy reports whether this device keeps output for a group that has no space for it (C9).
+// HasOverflowCopy reports whether this device keeps output without its record. Only store format 3 has added such copies.
 func (l *Ledger) HasOverflowCopy(output wire.JobOutput) bool {
 	return l.storage.Get(makeOverflowKey(output)) != nil
-}
-
-// PutOverflowCopy makes HasOverflowCopy true.
-func (l *Ledger) PutOverflowCopy(output wire.JobOutput) {
-	setValue(l, wire.BlobRefFormat, makeOverflowKey(output), &output.Ref)
 }
 
 // DeleteOverflowCopy makes HasOverflowCopy false.

@@ -75,6 +75,8 @@ type Host interface {
 	HasDiskSpace() bool
 	// IsDiskLow reports whether HasDiskSpace is false or about to be after pendingSize further bytes, so that optional data must go.
 	IsDiskLow(pendingSize int) bool
+	// GetDiskHeadroom returns the space that is left until IsDiskLow, in multiples of the disk's reserve.
+	GetDiskHeadroom() float64
 	// ClaimRepairSpace reports whether repair may store further records, and then accounts for size bytes.
 	// It becomes false after IsDiskLow becomes true, and before HasDiskSpace becomes false unless canUseReserve.
 	ClaimRepairSpace(size int, canUseReserve bool) bool
@@ -99,7 +101,7 @@ type Host interface {
 
 	// KeepSuperseded saves for the operator a committed record whose job the mesh has given another outcome (C7).
 	KeepSuperseded(record *model.Record, done func(error))
-	// KeepSupersededOutput is KeepSuperseded for an overflow copy (C9), which has no record. It fails unless it has saved the file.
+	// KeepSupersededOutput is KeepSuperseded for an output that store format 3 has kept without its record. It fails unless it has saved the file.
 	KeepSupersededOutput(jobID string, output model.BlobRef, done func(error))
 
 	// OnViewInstalled announces each view, including the stored one at start.

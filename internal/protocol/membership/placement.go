@@ -1,19 +1,12 @@
 package membership
 
-import (
-	"time"
-
-	"cepheid.example/ceres/internal/protocol/model"
-)
+import "cepheid.example/ceres/internal/protocol/model"
 
 // The devices of a mesh of an earlier release may be upgraded days apart, and those that are late may hold the only
 // copies of some shards. Such a mesh keeps its placement until no shard is blocked, so that they find their groups unchanged.
 
-// placementUpgradeDelay exceeds the time in which the late devices are evicted and their shards reported as blocked.
-const placementUpgradeDelay = 30 * time.Second
-
 func (l *leader) isPlacementUpgradeDue() bool {
-	return l.hasEarlierPlacement() && l.env.Now()-l.unblockedSince >= placementUpgradeDelay
+	return l.hasEarlierPlacement() && l.env.Now()-l.unblockedSince >= l.env.Tuning.PlacementUpgradeDelay
 }
 
 func (l *leader) hasEarlierPlacement() bool {
@@ -25,4 +18,24 @@ func (l *leader) choosePlacementLimits(change *model.ViewChange) model.Placement
 		return l.env.View.Parameters.PlacementLimits
 	}
 	return l.env.View.ChoosePlacementLimits(change, l.env.Tuning.MaxHeldShare)
+}
+
+// SetShardLimit changes this process's limit (C9). Its entry in the view follows.
+func (m *Membership) SetShardLimit(limit *model.ShardLimit) {
+	if self := *m.env.Self; !self.ShardLimit.IsEqual(limit) {
+		self.ShardLimit, m.env.Self = limit, &self
+		if limit == nil {
+			m.env.Logger.Info("shard limit removed")
+		} else {
+			m.env.Logger.Info("shard limit changed", "kept_count", len(limit.Kept), "shed_count", len(limit.Shed))
+		}
+		m.joiner.schedulePoll(0)
+	}
+}
+
+// inheritShardLimit lets a restarted process join with the limit of its device, so that it enters no further group.
+func (m *Membership) inheritShardLimit() {
+	if index := m.env.SelfIndex; index >= 0 {
+		m.SetShardLimit(m.env.View.Members[index].ShardLimit)
+	}
 }

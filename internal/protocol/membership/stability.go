@@ -8,19 +8,14 @@ import (
 	"cepheid.example/ceres/internal/protocol/placement"
 )
 
-// lowDiskDivisor divides Tuning.StableAge into the time for which a disk may be low. Dropping former shards may free it meanwhile.
-const lowDiskDivisor = 6
-
 // stabilityTracker sets Member.Stability of this device, which affects only placement. The stored views are its memory.
 type stabilityTracker struct {
 	env *machine.Env
 	// onChanged follows each change of Env.Self that the view must learn.
 	onChanged func()
 
-	// provingSince is the start of this process's membership, or the last time at which its disk was low.
+	// provingSince is the start of this process's membership.
 	provingSince time.Duration
-	// diskFreeAt is the last time at which the disk was not low.
-	diskFreeAt time.Duration
 	// listed is the Stability of the last view that had this device present.
 	listed uint8
 	// memberEpoch is the last view that had this process as a member, or the stored one.
@@ -40,7 +35,7 @@ func (t *stabilityTracker) observeView(view *placement.View) {
 		t.listed = entry.Stability
 	}
 	if !t.wasMember {
-		t.provingSince, t.diskFreeAt = env.Now(), env.Now()
+		t.provingSince = env.Now()
 	}
 	t.wasMember = env.IsMember
 	if env.IsMember {
@@ -61,23 +56,10 @@ func (t *stabilityTracker) getProofTime() time.Duration {
 }
 
 func (t *stabilityTracker) observeHeartbeat() {
-	env, previous := t.env, t.env.Self.Stability
-	isProved := env.Now()-t.provingSince >= t.getProofTime()
-	if !env.IsMember || !isProved && previous == 0 {
-		return
-	}
-	switch {
-	case !env.Host.IsDiskLow(0):
-		t.diskFreeAt = env.Now()
-		if isProved {
-			t.setStability(model.MaxStability)
-		}
-	case previous == 0 || env.Now()-t.diskFreeAt > env.Tuning.StableAge/lowDiskDivisor:
-		t.provingSince = env.Now()
-		t.setStability(0)
-	}
-	if env.Self.Stability != previous {
-		env.Logger.Info("stability changed", "is_stable", env.Self.IsStable())
+	env := t.env
+	if env.IsMember && env.Now()-t.provingSince >= t.getProofTime() && env.Self.Stability != model.MaxStability {
+		t.setStability(model.MaxStability)
+		env.Logger.Info("stability changed", "is_stable", true)
 		t.onChanged()
 	}
 }

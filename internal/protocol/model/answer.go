@@ -75,14 +75,14 @@ type Status struct {
 	HasLostPayload bool
 	// DisputingDevice is one of the members that have HasDisputes, HasLostPayload or superseded jobs, or zero.
 	DisputingDevice DeviceID
-	// LowDiskDevice is one of the members that are no voter in a shard for lack of disk space, or zero.
+	// LowDiskDevice is one of the members that lack the space for a shard in which no other has replaced them, or zero.
 	LowDiskDevice DeviceID
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
 	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int
 	UnsyncedShards int
 	BlockedShards  []Shard
-	// ShardsAwaitingSpace counts the unsynced shards whose records do not fit on the disk.
+	// ShardsAwaitingSpace counts the shards of this device's share that do not fit on its disk.
 	ShardsAwaitingSpace int
 	// MissingOutputs counts the committed outputs of held shards that this device has failed to fetch. OutputsAwaitingSpace of them do not fit on its disk.
 	MissingOutputs, OutputsAwaitingSpace int
@@ -91,8 +91,6 @@ type Status struct {
 	// HasLeft means that this process has left the view permanently. DepartingShards counts the shards that its departure waits for (C8).
 	HasLeft         bool
 	DepartingShards int
-	// IsLeavingFullGroup means that the departure has found a group of which half, this device included, has no space for the shard.
-	IsLeavingFullGroup bool
 	// DepartureLowDiskDevices holds the members without space of one group that cannot approve the departure without them.
 	DepartureLowDiskDevices []DeviceID
 	// MeshBlockedShards holds those of all members, as of the latest heartbeats.

@@ -174,12 +174,7 @@ func (r *Register) fetchForAccept(from *model.Peer, e *entry, accept *wire.Accep
 	if slices.Contains(missing, record.Spec.Program) {
 		r.RelayProgram(record.Spec.Program, from)
 	}
-	sources := r.listChainSources(e.key, from, accept.Uploaders)
-	if record.HasBlobOutput() {
-		// The output of a disputed record may exist only outside the group (C9).
-		sources = r.Restorer.AppendFormerHolders(sources, e.key.GetShard())
-	}
-	cancel := r.env.Host.FetchBlobs(missing, sources, func(err error) {
+	cancel := r.env.Host.FetchBlobs(missing, r.listChainSources(e.key, from, accept.Uploaders), func(err error) {
 		if e.fetching == record {
 			e.fetching = nil
 		}

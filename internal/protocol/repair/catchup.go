@@ -44,8 +44,6 @@ type catchUp struct {
 	isHedged bool
 	// hasReplayedViews means that the stored views were searched for the groups of unknown epochs.
 	hasReplayedViews bool
-	// standbySource is set if this device is outside the group, and merges only that device's copy (C11).
-	standbySource *model.Peer
 }
 
 func (s *shard) isInGapGroup(device model.DeviceID) bool {
@@ -148,10 +146,6 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	c.transfer = nil
 	if s.verification != nil {
 		return // The end of the verification resumes the catch-up.
-	}
-	if s.isStandby() {
-		r.advanceStandbyCopy(s)
-		return
 	}
 	if !r.env.HasQuorum() || c.lacksSpace {
 		c.connectedAt = r.env.Now()

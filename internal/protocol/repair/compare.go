@@ -43,7 +43,7 @@ func (s *shard) needsComparison(device model.DeviceID) bool {
 	case c.transfer.device == device:
 		return c.transfer.needsComparison
 	}
-	return !s.isStandby() && !slices.Contains(c.tried, device) && !slices.Contains(c.differing, device) && s.isInGapGroup(device)
+	return !slices.Contains(c.tried, device) && !slices.Contains(c.differing, device) && s.isInGapGroup(device)
 }
 
 // shardContent summarizes the records of one shard.
@@ -132,7 +132,7 @@ func (r *Repair) applyComparison(l *link, peer *model.Peer, source coverage.Sour
 			r.completeTransfer(s, source, &match.State)
 		}
 		// A match carries no groups, so unknown epochs take a query.
-		if match != nil && (s.isStandby() || len(r.findUnknownEpochs(s)) == 0) {
+		if match != nil && len(r.findUnknownEpochs(s)) == 0 {
 			r.skipSource(s, source.Device)
 			continue
 		}
@@ -147,9 +147,7 @@ func (r *Repair) applyComparison(l *link, peer *model.Peer, source coverage.Sour
 func (r *Repair) skipSource(s *shard, device model.DeviceID) {
 	c := s.catchUp
 	c.tried = append(c.tried, device)
-	if !s.isStandby() {
-		r.applyMajorityRule(s, 0)
-	}
+	r.applyMajorityRule(s, 0)
 	if c.transfer != nil && c.transfer.device == device || len(r.findUncovered(s)) == 0 {
 		r.advanceCatchUp(s)
 	}

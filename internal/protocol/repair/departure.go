@@ -14,6 +14,8 @@ const (
 	departureQueryInterval = 500 * time.Millisecond
 	// preparationTimeout is how long a member goes on without a call of PrepareDeparture.
 	preparationTimeout = 10 * time.Second
+	// minDepartureCopies is the least number of approvals, if only half of the group has space for the outputs.
+	minDepartureCopies = 2
 )
 
 // departure collects, for each shard of this device, the approvals of a majority of the other members of its group (C8).
@@ -22,11 +24,6 @@ const (
 type departure struct {
 	hasLeft           bool
 	verificationEpoch model.Epoch // at the start
-	// isInFullGroup means that this device and other members without space for a shard leave its group no majority of voters.
-	// The mesh then refuses jobs until such devices have left, and each may be a voter in another shard that the others lack.
-	isInFullGroup bool
-	// responders holds the devices that have answered a query.
-	responders map[model.DeviceID]bool
 	// unapproved holds the approvals so far of the shards that lack a majority. queue orders them, and may list others.
 	unapproved              map[model.Shard]*departingShard
 	queue                   []model.Shard
@@ -37,8 +34,6 @@ type departingShard struct {
 	intervalStart model.Epoch
 	// voters holds the members that have replied as voters, whatever blobs they lack.
 	approvals, voters model.GroupMask
-	// uncopied holds the members whose latest reply says that they have no space for the shard.
-	uncopied model.GroupMask
 }
 
 // PrepareDeparture returns the number of shards for which the other members have yet to confirm that they hold
@@ -63,14 +58,10 @@ func (r *Repair) PrepareDeparture() (unapprovedCount int) {
 func (r *Repair) CompleteDeparture() { r.startDeparture(true) }
 
 func (r *Repair) startDeparture(hasLeft bool) {
-	isInFullGroup := r.departure != nil && r.departure.isInFullGroup
 	r.stopDeparture()
-	r.departure = &departure{
-		hasLeft: hasLeft, verificationEpoch: r.getVerificationEpoch(), isInFullGroup: isInFullGroup,
-		responders: make(map[model.DeviceID]bool), unapproved: make(map[model.Shard]*departingShard),
-	}
+	r.departure = &departure{hasLeft: hasLeft, verificationEpoch: r.getVerificationEpoch(), unapproved: make(map[model.Shard]*departingShard)}
 	r.queueDepartingShards(func(id model.Shard) bool {
-		return r.hasShardCopy(id) || r.restorer.HasOverflowCopies(id) || r.ledger.HasDisputed(id)
+		return r.hasShardCopy(id) || r.mayHaveSoleRecords(id)
 	})
 }
 
@@ -85,35 +76,20 @@ func (r *Repair) queueDepartingShards(isSelected func(model.Shard) bool) {
 	r.env.StartTimer(&d.queryTimer, 0, r.sendDepartureQueries)
 }
 
-// mayHaveSoleRecords reports whether a recovery may have left records of the shard on this device alone. Only a member can commit them again (C7).
+// mayHaveSoleRecords reports whether a recovery or an upgrade may have left jobs of the shard on this device alone. Only a member can pass them on (C7).
 func (r *Repair) mayHaveSoleRecords(id model.Shard) bool {
-	d := r.departure
-	switch {
-	case r.ledger.HasDisputed(id):
-		return true
-	case !r.hasShardCopy(id):
-		return false
-	case d.hasLeft:
-		return r.needsDepartureCheck(id)
-	case d.isInFullGroup:
-		// After a branch alone, the check waits for the next groups, because a full group may have no voter.
-		return r.hasUncheckedRecords(id, r.getRecoveryEpoch()) || r.hasPendingRecordBeforeRecovery(id)
-	}
-	return r.needsDepartureCheck(id) || r.hasPendingRecordBeforeRecovery(id)
+	return r.ledger.HasDisputed(id) || len(r.ledger.ListOverflowCopies(id)) > 0 ||
+		r.needsDepartureCheck(id) || r.hasShardCopy(id) && !r.departure.hasLeft && r.hasPendingRecordBeforeRecovery(id)
 }
 
 func (r *Repair) needsDepartureCheck(id model.Shard) bool {
-	return (!r.departure.hasLeft || r.departure.isInFullGroup) && r.hasUncheckedRecords(id, r.getVerificationEpoch())
-}
-
-func (r *Repair) hasUncheckedRecords(id model.Shard, epoch model.Epoch) bool {
-	return r.shards[id].getCheckedEpoch() < epoch && r.ledger.GetNextSequence(id) != 0
+	return r.hasShardCopy(id) && !r.departure.hasLeft && r.shards[id].getCheckedEpoch() < r.getVerificationEpoch() && r.ledger.GetNextSequence(id) != 0
 }
 
 // checkDepartingShard verifies the records against a random voter. Otherwise only a
 // transfer or a complete handover would, and a member without space prevents both.
 func (r *Repair) checkDepartingShard(id model.Shard, voters model.GroupMask) {
-	if voters == 0 || !r.hasShardCopy(id) || !r.needsDepartureCheck(id) {
+	if voters == 0 || !r.needsDepartureCheck(id) {
 		return
 	}
 	group := r.env.View.GetGroup(id)
@@ -131,7 +107,6 @@ func (r *Repair) stopDeparture() {
 		d.queryTimer.Stop()
 		d.expiryTimer.Stop()
 		r.departure = nil
-		r.restorer.ResetDeparture()
 	}
 }
 
@@ -185,10 +160,6 @@ func (r *Repair) sendDepartureQueries() {
 // addDepartureApprovals counts the sender of reply as a voter in all of its shards, and as a holder in the approved ones,
 // which begin with reply.CompleteShards.
 func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch, reply *wire.HandoverReply, approved []model.Shard, isChecked bool) {
-	r.departure.responders[from.Device] = true
-	for _, id := range reply.UncopiedShards {
-		r.addUncopiedMember(id, from, senderEpoch)
-	}
 	shards := slices.Clone(reply.CompleteShards)
 	for _, held := range reply.IncompleteShards {
 		shards = append(shards, held.Shard)
@@ -200,7 +171,6 @@ func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch
 		}
 		if position := r.env.View.GetGroup(id).FindProcess(from); position >= 0 {
 			state.voters |= 1 << position
-			state.uncopied &^= 1 << position
 			if completeCount := len(reply.CompleteShards); index < completeCount || slices.Contains(approved[completeCount:], id) {
 				state.approvals |= 1 << position
 			}
@@ -209,33 +179,25 @@ func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch
 	}
 }
 
-func (r *Repair) addUncopiedMember(id model.Shard, from *model.Peer, senderEpoch model.Epoch) {
-	state := r.findDepartingShard(id)
-	if state == nil || senderEpoch < state.intervalStart {
-		return
-	}
-	group := r.env.View.GetGroup(id)
-	if position := group.FindProcess(from); position >= 0 && !state.voters.Contains(position) {
-		state.uncopied |= 1 << position
-	}
-	if r.LacksSpace(id) && 2*(state.uncopied.Count()+1) >= len(group.Members) {
-		r.departure.isInFullGroup = true
-	}
-}
-
-// listDepartureLowDiskDevices returns the members without space for the first unapproved shard whose other members they leave no majority.
-func (r *Repair) listDepartureLowDiskDevices() []model.DeviceID {
-	for _, id := range r.departure.queue {
-		state, group := r.departure.unapproved[id], r.env.View.GetGroup(id)
-		if state == nil || state.uncopied == 0 || state.intervalStart != group.IntervalStart {
+// findOtherMembers returns the positions of the group's other members, and those of them that keep the shard (C9).
+func (r *Repair) findOtherMembers(id model.Shard) (others, keepers model.GroupMask) {
+	for position, member := range r.env.View.GetGroup(id).Members {
+		if member.Device == r.env.Self.Device {
 			continue
 		}
-		otherCount := len(group.Members)
-		if r.env.IsInGroup(id) {
-			otherCount--
+		others |= 1 << position
+		if member.ShardLimit.KeepsShard(id) {
+			keepers |= 1 << position
 		}
-		if 2*state.uncopied.Count() >= otherCount {
-			return state.uncopied.SelectDevices(group.ListDevices())
+	}
+	return others, keepers
+}
+
+// listDepartureLowDiskDevices returns the other devices without space for the first unapproved shard that needs one of them.
+func (r *Repair) listDepartureLowDiskDevices() []model.DeviceID {
+	for _, id := range r.departure.queue {
+		if others, keepers := r.findOtherMembers(id); r.departure.unapproved[id] != nil && !r.isHandedOver(id, keepers, others) {
+			return slices.DeleteFunc(r.env.View.ListDevicesWithoutSpace(id), func(device model.DeviceID) bool { return device == r.env.Self.Device })
 		}
 	}
 	return nil
@@ -244,37 +206,19 @@ func (r *Repair) listDepartureLowDiskDevices() []model.DeviceID {
 // settleDepartingShard removes a shard from the unapproved ones if no group depends on this device's copy.
 func (r *Repair) settleDepartingShard(id model.Shard) {
 	state := r.findDepartingShard(id)
-	if state == nil || r.restorer.HasOverflowCopies(id) && !r.restorer.IsSafeToLeave(id) {
-		return
-	}
-	if (!r.hasShardCopy(id) || r.isHandedOver(id, state)) && !r.mayHaveSoleRecords(id) {
+	if state != nil && (!r.hasShardCopy(id) || r.isHandedOver(id, state.approvals, state.voters)) && !r.mayHaveSoleRecords(id) {
 		delete(r.departure.unapproved, id)
 	}
 }
 
-// isHandedOver reports whether enough other members have confirmed what the current phase of the departure needs (C8).
-func (r *Repair) isHandedOver(id model.Shard, state *departingShard) bool {
-	d, group := r.departure, r.env.View.GetGroup(id)
-	var ownPosition model.GroupMask
-	if position := group.FindDevice(r.env.Self.Device); position >= 0 {
-		ownPosition = 1 << position
+// isHandedOver reports whether the other members in approvals and voters let this device give up its copy (C8).
+func (r *Repair) isHandedOver(id model.Shard, approvals, voters model.GroupMask) bool {
+	others, keepers := r.findOtherMembers(id)
+	otherCount, approvalCount := others.Count(), approvals.Count()
+	if r.env.Self.ShardLimit.KeepsShard(id) {
+		// Otherwise the members of a short group could leave one after another, down to one copy.
+		otherCount += r.env.View.GetFullGroupSize() - len(r.env.View.GetGroup(id).Members)
 	}
-	otherCount := len(group.Members) - ownPosition.Count()
-	isSufficient := func(positions model.GroupMask) bool {
-		count := positions.Count()
-		switch {
-		case otherCount == 0 || 2*count > otherCount:
-			return true
-		case !d.isInFullGroup || state.uncopied == 0:
-			return false
-		case !d.hasLeft:
-			// Only leaving the view can change the group. The device keeps its copy, and offers it to the next one.
-			// After a power cut such a group has no voter, so a majority need only be running.
-			responders := slices.DeleteFunc(group.ListDevices(), func(device model.DeviceID) bool { return !d.responders[device] })
-			return !group.IsMajority(group.GetFullMask()&^(positions|state.uncopied|ownPosition)) && 2*len(responders) > otherCount
-		}
-		return count >= 2 && 2*count == otherCount && (positions|state.uncopied).Count() == otherCount
-	}
-	// Devices outside the group can stand in for voters without space, but only for committed outputs (C9).
-	return isSufficient(state.approvals) || isSufficient(state.voters) && !r.restorer.HasPendingBlobs(id) && r.restorer.IsSafeToLeave(id)
+	return otherCount == 0 || 2*approvalCount > otherCount ||
+		2*approvalCount == otherCount && approvalCount >= minDepartureCopies && 2*voters.Count() > otherCount && keepers&^approvals == 0
 }

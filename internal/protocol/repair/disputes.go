@@ -6,7 +6,6 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const (
@@ -17,8 +16,8 @@ const (
 	maxPendingRecords = 8192
 	// Disputes keep a device from being ready until none has ended for disputeStallTimeout, as in a blocked shard.
 	disputeStallTimeout = 3 * machine.DisputeDelay
-	// For minSearchDuration after its admission, a device expects the holders of overflow copies to be still joining.
-	minSearchDuration = 2 * machine.DisputeDelay
+	// For outputHolderDelay after its admission, a device that lacks an output expects its holders to be still joining.
+	outputHolderDelay = 2 * machine.DisputeDelay
 	// Outside a merge, new disputes are reported only after unmergedReportDelay. Those after a power cut end sooner, and their groups have them.
 	unmergedReportDelay = 5 * time.Second
 )
@@ -40,44 +39,26 @@ func (r *Repair) disputeRecord(key model.JobKey) {
 	r.ledger.DisputeCommitted(key, record)
 	r.obtainShard(key.GetShard()).disputeCount++
 	r.records.MergeRecord(key, makeUncommitted(record))
-	r.searchMissingOutput(record)
 	r.scheduleDisputeCheck()
-}
-
-// searchMissingOutput looks for overflow copies (C9) if this device needs the output of a disputed record, and reports whether it does.
-func (r *Repair) searchMissingOutput(record *model.Record) bool {
-	needsSearch := record.IsDone() && r.lacksPayload(record)
-	if needsSearch {
-		r.restorer.StartOutputSearch(makeJobOutput(record))
-	}
-	return needsSearch
 }
 
 func (r *Repair) scheduleDisputeCheck() {
 	r.env.AdvanceTimer(&r.disputeTimer, disputeCheckInterval, r.checkDisputes)
 }
 
-// isPayloadLost reports whether this device has passed a disputed record to its register, and can neither supply, find nor compute the output.
+// isPayloadLost reports whether this device has passed a disputed record to its register, and can neither supply nor compute the output.
 // The record stays disputed, so that a later outcome is compared with it, but waiting for this device ends nothing.
 func (r *Repair) isPayloadLost(key model.JobKey, record *model.Record) bool {
 	if !r.lacksPayload(record) || r.ledger.HasCommitted(key) || r.records.NeedsRecord(key, makeUncommitted(record)) {
 		return false
 	}
-	return !record.IsDone() || r.hasSearchFailed(record)
-}
-
-func (r *Repair) hasSearchFailed(record *model.Record) bool {
-	return !r.restorer.MayHaveRemoteCopy(makeJobOutput(record)) && r.env.Now() >= r.admittedAt+minSearchDuration
+	return !record.IsDone() || r.env.Now() >= r.admittedAt+outputHolderDelay
 }
 
 // lacksPayload reports whether this device has neither the output of record nor the blobs to compute it.
 func (r *Repair) lacksPayload(record *model.Record) bool {
 	lacksFile := func(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 	return slices.ContainsFunc(record.ListRequiredBlobs(), lacksFile) && (!record.IsDone() || record.HasBlobOutput() && lacksFile(record.Outcome.OutputRef))
-}
-
-func makeJobOutput(record *model.Record) wire.JobOutput {
-	return wire.JobOutput{Key: model.HashJobID(record.ID), Ref: record.Outcome.OutputRef}
 }
 
 // FillDisputeStatus sets the fields of status that depend on disputed records.
@@ -121,7 +102,6 @@ func (r *Repair) checkDisputes() {
 	var superseded []*model.Record
 	for _, record := range records {
 		key := model.HashJobID(record.ID)
-		needsSearch := r.searchMissingOutput(record)
 		switch committed := r.ledger.GetCommitted(key); {
 		case committed == nil && r.isTakeoverDue(record):
 			r.records.MergeRecord(key, makeUncommitted(record))
@@ -129,7 +109,7 @@ func (r *Repair) checkDisputes() {
 			r.hasWithheldRecord = r.hasWithheldRecord || r.records.NeedsRecord(key, makeUncommitted(record))
 		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID), record.IsPlaceholder():
 			r.endDispute(record)
-		case !needsSearch || r.restorer.HasRemoteCopy(makeJobOutput(record)) || r.hasSearchFailed(record):
+		default:
 			superseded = append(superseded, record)
 		}
 	}
@@ -204,9 +184,6 @@ func mayBeConfirmed(record *model.Record) bool { return record.IsCommitted || re
 
 func (r *Repair) endDispute(record *model.Record) {
 	r.ledger.DeleteDisputed(record)
-	if record.IsDone() {
-		r.restorer.StopOutputSearch(makeJobOutput(record))
-	}
 	r.disputeEndedAt = r.env.Now()
 }
 
@@ -217,21 +194,6 @@ func (r *Repair) keepSuperseded(records []*model.Record) {
 		return
 	}
 	record := records[0]
-	if !record.IsDone() || !r.lacksPayload(record) || !r.restorer.HasRemoteCopy(makeJobOutput(record)) {
-		r.saveSuperseded(record, records[1:])
-		return
-	}
-	r.restorer.FetchRemoteCopy(makeJobOutput(record), func(isFetched bool) {
-		if isFetched {
-			r.saveSuperseded(record, records[1:])
-		} else {
-			r.keepSuperseded(records[1:]) // A later checkDisputes repeats the fetch.
-		}
-	})
-}
-
-func (r *Repair) saveSuperseded(record *model.Record, remaining []*model.Record) {
-	hasOutputFile := record.HasBlobOutput() && r.env.Host.HasBlobFile(record.Outcome.OutputRef)
 	r.env.Host.KeepSuperseded(record, func(err error) {
 		if err != nil {
 			r.env.Logger.Error("an outcome that the mesh has replaced could not be saved", "job_id", record.ID, "error", err)
@@ -239,10 +201,7 @@ func (r *Repair) saveSuperseded(record *model.Record, remaining []*model.Record)
 			return
 		}
 		r.env.Logger.Error("after a recovery or a fork the mesh has committed another outcome of a job; this device's own is set aside", "job_id", record.ID)
-		if hasOutputFile {
-			r.restorer.RecordSavedOutput(makeJobOutput(record))
-		}
 		r.endDispute(record)
-		r.keepSuperseded(remaining)
+		r.keepSuperseded(records[1:])
 	})
 }

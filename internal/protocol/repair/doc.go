@@ -1,4 +1,4 @@
-// Package repair keeps this device's copies of shards up to date (C1 to C11). It copies
+// Package repair keeps this device's copies of shards up to date (C1 to C9). It copies
 // a shard until the device may vote on it, and drops the shards that others have taken over.
 //
 // # Rules and transfer
@@ -11,9 +11,9 @@
 //	C6      records without their blobs              merge.go, locate.go, package restore
 //	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
 //	C8      handover of a device that leaves         departure.go
-//	C9      overflow copies of outputs               package restore
-//	C11     standby copies for groups without space  standby.go
+//	C9      the shards of a member with a low disk   shard_limit.go
 //	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go, starvation.go
+//	        outputs of store format 3                overflow_upgrade.go
 //
 // # States
 //

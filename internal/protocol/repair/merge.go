@@ -78,9 +78,9 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 }
 
 // VisitBlobs calls visit for the blobs of the pages that wait for a fetch. The first
-// of them must not be collected while the last is still on its way. It also visits the overflow copies.
+// of them must not be collected while the last is still on its way. It also visits the copies of overflow_upgrade.go.
 func (r *Repair) VisitBlobs(visit func(model.BlobRef)) {
-	r.restorer.VisitOverflowBlobs(visit)
+	r.ledger.VisitOverflowCopies(func(output wire.JobOutput) { visit(output.Ref) })
 	for page := range r.fetchingPages {
 		for _, record := range page.Records {
 			for _, ref := range record.ListBlobs() {

@@ -43,9 +43,6 @@ func (r *Repair) ListOfferingDevices(id model.Shard) (devices []model.DeviceID) 
 
 // canRequestRecords reports whether the next page of s is likely to fit, and so worth its bytes on the link.
 func (r *Repair) canRequestRecords(s *shard) bool {
-	if s.isStandby() {
-		return !r.env.Host.IsDiskLow(0)
-	}
 	c := s.catchUp
 	if r.env.Host.ClaimRepairSpace(0, false) {
 		c.lacksSpace = false
@@ -70,7 +67,7 @@ func (r *Repair) claimPage(s *shard, page wire.ShardPage) *wire.ShardPage {
 	}
 	c := s.catchUp
 	canUseReserve := c.hasStalledJob || r.wasCopied(s) && page.NextSequence <= r.ledger.GetNextSequence(s.id)+maxReserveLag
-	c.lacksSpace = size > 0 && !r.env.Host.ClaimRepairSpace(size, canUseReserve && !s.isStandby())
+	c.lacksSpace = size > 0 && !r.env.Host.ClaimRepairSpace(size, canUseReserve)
 	if c.lacksSpace {
 		return nil
 	}

@@ -65,7 +65,7 @@ func (r *Restorer) takeCensus() {
 				continue
 			}
 			s.nextCensusAt = r.env.Now() + censusInterval
-			for _, holder := range r.AppendFormerHolders(r.records.ListSources(s.shard.GetFirstKey(), nil), s.shard) {
+			for _, holder := range appendNewSources(r.records.ListSources(s.shard.GetFirstKey(), nil), r.formerHolders[s.shard]) {
 				shardsByDevice[holder.Device] = append(shardsByDevice[holder.Device], s.shard)
 			}
 		}

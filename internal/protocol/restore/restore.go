@@ -11,7 +11,6 @@ import (
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const (
@@ -38,8 +37,6 @@ type Records interface {
 	VisitRecordBlobs(visit func(model.JobKey, model.BlobRef))
 	// ListSources returns the peers to fetch a job's blobs from, given one that has them (or nil).
 	ListSources(key model.JobKey, origin *model.Peer) []model.Peer
-	// GetCommitted returns the committed record of key if this device may serve it (C7), or nil.
-	GetCommitted(key model.JobKey) *model.Record
 }
 
 // Restorer is one device's state machine for missing blobs.
@@ -62,19 +59,6 @@ type Restorer struct {
 
 	checks     map[checkKey]*blobCheck
 	checkQueue []*blobCheck // the unfinished checks; a batch of the first is being read
-
-	audits                   map[model.Shard]*shardAudit
-	auditQueue, activeAudits []*shardAudit
-	overflow                 overflowFetches
-	checkingQueries          []queryKey
-	isVerifyingOverflow      bool
-	// silentDevices holds those that have ignored every attempt of a query, and sent no reply since.
-	silentDevices map[model.DeviceID]bool
-
-	// supersededQueue holds the overflow copies that the host has yet to save. It is saving the first.
-	supersededQueue    []auditedOutput
-	isSupersededQueued map[wire.JobOutput]bool
-	supersededSavedAt  map[wire.JobOutput]time.Duration
 }
 
 // restoreQueue paces the passes that begin with the same source.
@@ -112,6 +96,8 @@ type shardRestore struct {
 	timer          machine.Timer
 	pass           *restorePass   // nil between passes
 	missing        MissingOutputs // after the latest pass
+	// unfittedSize is that of the latest output that has not fitted on the disk.
+	unfittedSize int
 	// completeHolders have reported that they have all blobs of the shard, oldest first.
 	completeHolders []model.DeviceID
 	nextCensusAt    time.Duration
@@ -146,16 +132,11 @@ func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
 	return &Restorer{
 		env: env, ledger: store, records: records,
 		shards: make(map[model.Shard]*shardRestore), formerHolders: make(map[model.Shard][]model.Peer), checks: make(map[checkKey]*blobCheck),
-		audits: make(map[model.Shard]*shardAudit), overflow: overflowFetches{outputs: make(map[wire.JobOutput]struct{})},
-		silentDevices: make(map[model.DeviceID]bool), isSupersededQueued: make(map[wire.JobOutput]bool), supersededSavedAt: make(map[wire.JobOutput]time.Duration),
 	}
 }
 
-// Start resumes the fetches of the blobs that have no file, and the audits of the overflow copies.
-func (r *Restorer) Start() {
-	r.restoreAllShards(r.env.Host.HasBlobFile)
-	r.ledger.VisitOverflowCopies(func(output wire.JobOutput) { r.requestAudit(output.Key.GetShard()) })
-}
+// Start resumes the fetches of the blobs that have no file.
+func (r *Restorer) Start() { r.restoreAllShards(r.env.Host.HasBlobFile) }
 
 // IsIdle reports whether no shard is known to lack a blob.
 func (r *Restorer) IsIdle() bool { return len(r.shards) == 0 }
@@ -190,15 +171,6 @@ func (r *Restorer) HasShardBlobs(shard model.Shard) (hasBlobs bool) {
 			return false
 		})
 	}
-	return hasBlobs
-}
-
-// HasPendingBlobs reports whether an uncommitted record of shard needs a blob.
-func (r *Restorer) HasPendingBlobs(shard model.Shard) (hasBlobs bool) {
-	r.ledger.ScanPending(shard, model.JobKey{}, func(entry ledger.Entry) bool {
-		hasBlobs = len(entry.DecodeRecord().ListBlobs()) > 0
-		return !hasBlobs
-	})
 	return hasBlobs
 }
 
@@ -237,12 +209,33 @@ func (r *Restorer) ListMissingShardBlobs(shard model.Shard, limit int) (refs []m
 
 // ListShardsCopyingBlobs returns, in any order, the shards that lack blobs which this device has not yet failed to fetch.
 func (r *Restorer) ListShardsCopyingBlobs() (shards []model.Shard) {
-	for shard, s := range r.shards {
-		if s.hasUntriedBlobs || s.pass != nil && s.pass.hasUntriedBlobs {
+	for shard := range r.shards {
+		if r.IsCopyingBlobs(shard) {
 			shards = append(shards, shard)
 		}
 	}
 	return shards
+}
+
+// IsCopyingBlobs reports whether shard lacks blobs which this device has not yet failed to fetch.
+func (r *Restorer) IsCopyingBlobs(shard model.Shard) bool {
+	s := r.shards[shard]
+	return s != nil && (s.hasUntriedBlobs || s.pass != nil && s.pass.hasUntriedBlobs)
+}
+
+// LacksSpace reports whether an output of shard has not fitted on the disk, and still would not.
+func (r *Restorer) LacksSpace(shard model.Shard) bool {
+	s := r.shards[shard]
+	return s != nil && s.missing.AwaitingSpaceCount > 0 && r.env.Host.IsDiskLow(s.unfittedSize)
+}
+
+// RetryFittingOutputs starts a pass over each shard of this device's groups for which the disk has gained space.
+func (r *Restorer) RetryFittingOutputs() {
+	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
+		if s := r.shards[shard]; s.pass == nil && s.missing.AwaitingSpaceCount > 0 && r.env.IsInGroup(shard) && !r.LacksSpace(shard) {
+			r.RestoreShardBlobs(shard, nil)
+		}
+	}
 }
 
 // CountMissingOutputs sums the results of the latest passes over the shards of this device's groups.
@@ -258,12 +251,9 @@ func (r *Restorer) CountMissingOutputs() (total MissingOutputs) {
 
 func (r *Restorer) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
-// RestoreBlobs fetches from their groups the blobs of stored records and the overflow copies for which HasBlob is false.
+// RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.
 // That also verifies the files of earlier processes.
-func (r *Restorer) RestoreBlobs() {
-	r.restoreAllShards(r.env.Host.HasBlob)
-	r.restoreOverflowCopies()
-}
+func (r *Restorer) RestoreBlobs() { r.restoreAllShards(r.env.Host.HasBlob) }
 
 // restoreAllShards starts a pass in each shard with a blob for which isPresent is false.
 func (r *Restorer) restoreAllShards(isPresent func(model.BlobRef) bool) {
@@ -326,7 +316,6 @@ func (r *Restorer) obtainRestore(shard model.Shard) *shardRestore {
 
 // OnViewInstalled repeats the passes of the shards whose group has changed.
 func (r *Restorer) OnViewInstalled() {
-	r.repeatOutdatedAudits()
 	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
 		if s := r.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
 			s.hasUntriedBlobs, s.nextCensusAt = s.hasUntriedBlobs || !s.wasMember, 0
@@ -411,14 +400,16 @@ func (r *Restorer) startRestores() {
 // findNextRestore returns the next record's blobs to fetch. Without space, or outside the group, files are only verified.
 func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
+		size := sumBlobSizes(missing)
 		// Committed outputs must leave the remaining space to jobs.
-		canAddBlobs := r.env.IsInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.getActiveSize(retryRank)+sumBlobSizes(missing)))
+		canAddBlobs := r.env.IsInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.getActiveSize(retryRank)+size))
 		refs = missing
 		if !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
 			if s.pass.cursor.isPastPending && r.env.IsInGroup(s.shard) {
 				s.pass.missing.Count++
 				s.pass.missing.AwaitingSpaceCount++
+				s.unfittedSize = size
 			}
 		}
 		return len(refs) == 0
@@ -427,8 +418,7 @@ func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 }
 
 // getActiveSize returns the size of the fetches in progress, which no measurement of the disk shows yet.
-func (r *Restorer) getActiveSize(maxRank int) int {
-	size := r.overflow.size
+func (r *Restorer) getActiveSize(maxRank int) (size int) {
 	for index := range r.queues {
 		_, queueSize := r.queues[index].sumActive(maxRank)
 		size += queueSize
@@ -453,12 +443,7 @@ func (r *Restorer) listSources(s *shardRestore, ref model.BlobRef) []model.Peer 
 			return cmp.Compare(r.computeDistance(left.Device, ref), r.computeDistance(right.Device, ref))
 		}))
 	}
-	return r.AppendFormerHolders(appendNewSources(r.records.ListSources(key, origin), s.sources), s.shard)
-}
-
-// AppendFormerHolders appends the former holders of shard that sources lacks.
-func (r *Restorer) AppendFormerHolders(sources []model.Peer, shard model.Shard) []model.Peer {
-	return appendNewSources(sources, r.formerHolders[shard])
+	return appendNewSources(appendNewSources(r.records.ListSources(key, origin), s.sources), r.formerHolders[s.shard])
 }
 
 func appendNewSources(sources, peers []model.Peer) []model.Peer {
@@ -507,9 +492,6 @@ func (r *Restorer) finishPass(s *shardRestore) {
 	}
 	if !s.isFailing {
 		s.firstFailureAt = now
-	}
-	if count := pass.missing.AwaitingSpaceCount; count > 0 && (count != s.missing.AwaitingSpaceCount || r.audits[s.shard] == nil) {
-		r.requestAudit(s.shard)
 	}
 	s.pass, s.isFailing, s.missing = nil, pass.hasFailed, pass.missing
 	if pass.hasFailed {

@@ -33,8 +33,7 @@ func (t *task) propose() {
 
 // OnLease implements register.Driver.
 func (t *task) OnLease(job *model.Job) {
-	if t.outcome != nil && !t.outcome.OutputRef.IsInline() && !t.env.Host.HasBlobFile(t.outcome.OutputRef) &&
-		!t.scheduler.register.Restorer.HasRemoteCopy(wire.JobOutput{Key: t.key, Ref: t.outcome.OutputRef}) {
+	if t.outcome != nil && !t.outcome.OutputRef.IsInline() && !t.env.Host.HasBlobFile(t.outcome.OutputRef) {
 		t.outcome = nil
 	}
 	t.leaseSeenAt, t.foreignLeaseUntil = t.env.Now(), 0

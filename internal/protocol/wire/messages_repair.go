@@ -222,8 +222,6 @@ func (m *HandoverQuery) code(c *coder) { codeShardSet(c, &m.Shards) }
 type HandoverReply struct {
 	CompleteShards   ShardSet // whose records have all their blobs
 	IncompleteShards []HeldShard
-	// UncopiedShards holds those in which the sender is no voter because they do not fit on its disk.
-	UncopiedShards ShardSet
 }
 
 // HeldShard is a shard of which the sender has the blobs of all its records, except MissingBlobs (C6).
@@ -238,7 +236,6 @@ func (m *HandoverReply) code(c *coder) {
 		codeShard(c, &held.Shard)
 		codeList(c, &held.MissingBlobs, codeBlobRef)
 	})
-	codeShardSet(c, &m.UncopiedShards)
 }
 
 // CheckedHandoverQuery is a HandoverQuery from a device that will give up its copy. The receiver first reads its blobs of the shards (C6).

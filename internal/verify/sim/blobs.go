@@ -40,12 +40,15 @@ func (p *process) HasBlobFile(ref model.BlobRef) bool {
 
 // storeBlob adds a blob and makes sure that a collection is scheduled.
 func (p *process) storeBlob(ref model.BlobRef) {
-	s := p.simulation
 	p.device.blobs[ref.Digest] = p.now
 	delete(p.device.damagedBlobs, ref.Digest)
 	delete(p.unverifiedBlobs, ref.Digest)
 	delete(p.unreadableBlobs, ref.Digest)
-	if s.blobGracePeriod > 0 && p.attachment == nil && !p.isCollectorScheduled {
+	p.scheduleCollector()
+}
+
+func (p *process) scheduleCollector() {
+	if s := p.simulation; s.blobGracePeriod > 0 && p.attachment == nil && !p.isCollectorScheduled {
 		p.isCollectorScheduled = true
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
 	}

@@ -21,7 +21,16 @@ func (p *process) getFreeSize() int {
 func (p *process) HasDiskSpace() bool { return p.getFreeSize() > 0 }
 
 func (p *process) IsDiskLow(pendingSize int) bool {
-	return p.getFreeSize()-pendingSize <= p.device.getReserve()/2
+	isLow := p.getFreeSize()-pendingSize <= p.device.getReserve()/2
+	if isLow && p.device.diskCapacity > 0 {
+		p.scheduleCollector()
+	}
+	return isLow
+}
+
+func (p *process) GetDiskHeadroom() float64 {
+	reserve := p.device.getReserve()
+	return float64(p.getFreeSize()-reserve/2) / float64(max(1, reserve))
 }
 
 func (p *process) ClaimRepairSpace(_ int, canUseReserve bool) bool {

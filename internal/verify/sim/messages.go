@@ -112,7 +112,7 @@ func classifyMessage(message wire.Message) (class messageClass, key model.JobKey
 		return classSyncRequest, key
 	case *wire.SyncReply:
 		return classSyncReply, key
-	case *wire.HandoverQuery, *wire.HandoverReply, *wire.CheckedHandoverQuery, *wire.CheckedHandoverReply, *wire.StandbyOffer, *wire.StandbyReply:
+	case *wire.HandoverQuery, *wire.HandoverReply, *wire.CheckedHandoverQuery, *wire.CheckedHandoverReply:
 		return classHandover, key
 	}
 	return classOther, key

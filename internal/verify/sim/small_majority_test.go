@@ -8,7 +8,6 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // growWithLowDisks commits jobs on founderCount devices, and adds joiners that accept new jobs but have no space to copy a shard.
@@ -212,12 +211,9 @@ func TestMajorityOfLowDisksLeavesAfterAPowerCut(t *testing.T) {
 			s.requestAnswer(joiners[index%len(joiners)].process, job, nil, 0)
 		}
 		s.restartAllDevices()
-		// The first device leaves the view, and is needed until the founders are a majority.
-		if len(s.runDepartures(time.Minute, joiners[0])) == 0 || joiners[0].process.isMember() {
-			s.fail("wrong-status", "%s has finished, or is still a member", joiners[0].name)
+		for _, d := range joiners {
+			s.requireDepartures(d)
 		}
-		s.requireDepartures(joiners[:2]...)
-		s.requireDepartures(joiners[2:]...)
 		s.requireListedJobCount(founders[0].process, len(s.jobs))
 	})
 }
@@ -252,26 +248,16 @@ func TestJobsOfFullGroupsOutlastTheirFirstHolders(t *testing.T) {
 	})
 }
 
-func TestKnownBugListingFailsForAFullGroupWithoutAVoter(t *testing.T) {
+func TestListingSucceedsBesideLowDisksAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	requireNoFailure(t, func(s *simulation) {
-		founders, _ := s.growWithLowDisks(3, 4)
-		s.restartAllDevices()
-		reader := founders[0].process
-		var violation error
-		s.callCore(reader, func(done func()) {
-			reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
-				for _, failure := range page.Failures {
-					violation = fmt.Errorf("%d shards fail, although three members hold all jobs; expected 0", len(page.Failures))
-					if failure.Cause != model.CauseGroupFull {
-						s.fail("wrong-status", "shard %d has cause %d; expected CauseGroupFull", failure.Shard, failure.Cause)
-					}
-				}
-				done()
-			})
+	for _, joinerCount := range []int{4, 16} {
+		runOnSeedCount(t, 3, func(s *simulation) {
+			founders, joiners := s.growWithLowDisks(3, joinerCount)
+			s.requireListedJobCount(joiners[0].process, len(s.jobs))
+			s.restartAllDevices()
+			s.requireListedJobCount(founders[0].process, len(s.jobs))
 		})
-		knownbug.Expect(t, violation)
-	})
+	}
 }
 
 // findFullGroupRefusal returns an error if requestAnswer refuses any committed job with CauseGroupFull. Any other cause fails the simulation.
@@ -314,7 +300,7 @@ func TestFullGroupWithoutAVoterIsNamedBesideASilentMember(t *testing.T) {
 	})
 }
 
-func TestKnownBugFullGroupServesNoReadAfterTheMildStep(t *testing.T) {
+func TestCommittedJobsAreReadBesideLowDisksAfterTheMildStep(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
 		founders, joiners := s.growWithLowDisks(3, 4)
@@ -324,8 +310,6 @@ func TestKnownBugFullGroupServesNoReadAfterTheMildStep(t *testing.T) {
 		s.applyAmendment(founders[0], membership.Amendment{TrustsRestarted: true})
 		s.startDevices(joiners[1:])
 		s.runFor(time.Minute)
-		knownbug.Expect(t, s.findFullGroupRefusal(func(job *trackedJob) model.Answer {
-			return s.requestAnswer(founders[0].process, job, nil, 0)
-		}))
+		s.requireCommittedReads(founders[0].process)
 	})
 }

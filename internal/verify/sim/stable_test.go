@@ -50,7 +50,7 @@ func TestEachDepartureCostsStabilityButNoPowerCutDoes(t *testing.T) {
 	})
 }
 
-func TestStableMemberWithALowDiskGivesUpItsWeight(t *testing.T) {
+func TestStableMemberWithALowDiskGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		s.options.JobRate = 2
@@ -58,7 +58,9 @@ func TestStableMemberWithALowDiskGivesUpItsWeight(t *testing.T) {
 		devices := s.listDevices()
 		devices[0].diskCapacity = 1
 		s.runFor(3 * testStableAge)
-		s.requireStability(devices[:1], 0)
+		if count := devices[0].process.core.GetStatus().HeldShards; count > 0 {
+			s.fail("no-progress", "%s is in %d groups; expected 0", devices[0].name, count)
+		}
 		s.requireStability(devices[1:], model.MaxStability)
 	})
 }

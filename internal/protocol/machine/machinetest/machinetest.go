@@ -157,6 +157,9 @@ func (*Device) HasBlobFile(model.BlobRef) bool { return true }
 // HasDiskSpace implements machine.Host.
 func (*Device) HasDiskSpace() bool { return true }
 
+// GetDiskHeadroom implements machine.Host.
+func (*Device) GetDiskHeadroom() float64 { return 1 }
+
 // IsDiskLow implements machine.Host.
 func (*Device) IsDiskLow(int) bool { return false }
 

@@ -48,6 +48,7 @@ func TestJobsOfFullGroupsOutlastTheLossOfASite(t *testing.T) {
 func TestReadAwaitsSlowFormerHolders(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
+		s.keepEarlierPlacement()
 		founders, joiners := s.growGroupsWithLowDisks(3, 3, 6)
 		readCount := 0
 		for _, job := range s.jobs {

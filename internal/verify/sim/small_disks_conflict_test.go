@@ -82,7 +82,7 @@ func (s *simulation) requireCompleteListing(reader *process, prefix string) {
 func TestSupersededOutputOfALateHolderIsSaved(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
-		winners, jobs, refs := s.forkWithOverflowCopies(120, 30*time.Second)
+		winners, jobs, refs := s.forkWithSmallDisks(120, 30*time.Second)
 		s.commitCompetingJobs(winners[0], jobs)
 		holders := slices.DeleteFunc(removeDevices(s.listDevices(), winners...), func(d *device) bool { return d.diskCapacity > 0 })
 		s.crashDevices(holders)
@@ -105,10 +105,10 @@ func TestSupersededOutputOfALateHolderIsSaved(t *testing.T) {
 	})
 }
 
-func TestOverflowCopiesOfSupersededOutputsAreDeleted(t *testing.T) {
+func TestBlobsOfSupersededOutputsAreDeleted(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
-		winners, jobs, refs := s.forkWithOverflowCopies(40, 0)
+		winners, jobs, refs := s.forkWithSmallDisks(40, 0)
 		s.commitCompetingJobs(winners[0], jobs)
 		s.linkFaults = nil
 		s.runFor(10 * time.Minute)
@@ -116,13 +116,13 @@ func TestOverflowCopiesOfSupersededOutputsAreDeleted(t *testing.T) {
 		if unsaved := s.listUnsavedOutputs(refs); len(unsaved) > 0 {
 			s.fail("set-up", "no device has saved %d of %d superseded outputs", len(unsaved), len(refs))
 		}
-		// With unlimited disks, no output of the winning side needs an overflow copy.
 		for _, d := range s.listDevices() {
 			d.diskCapacity = 0
 		}
 		s.runFor(25 * time.Minute)
-		if count := s.countOverflowCopies(); count > 0 {
-			s.fail("no-progress", "%d overflow copies remain after every superseded output was saved; expected 0", count)
+		s.requireNoShardLimit()
+		if slices.ContainsFunc(refs, func(ref model.BlobRef) bool { return s.countIntactCopies(ref) > 0 }) {
+			s.fail("no-progress", "a blob remains after every superseded output was saved")
 		}
 	})
 }

@@ -27,14 +27,12 @@ func (s *simulation) requireMajorityOfCopies(refs []model.BlobRef) {
 	}
 }
 
-func (s *simulation) countOverflowCopies() (count int) {
-	for _, d := range s.listDevices() {
-		d.disk.Scan([]byte{'x'}, []byte{'x' + 1}, func(_, _ []byte) bool {
-			count++
-			return true
-		})
+func (s *simulation) requireNoShardLimit() {
+	for _, member := range s.latestView.ListPresentMembers() {
+		if limit := member.ShardLimit; limit != nil {
+			s.fail("no-progress", "%s is limited to %d shards; expected no limit", s.devicesByID[member.Device][0].name, len(limit.Kept))
+		}
 	}
-	return count
 }
 
 // replaceFounders adds three large disks to six small ones, and then destroys the founders one at a time.
@@ -48,9 +46,7 @@ func (s *simulation) replaceFounders() (smallDevices, largeDevices []*device, re
 		s.runFor(2 * time.Minute)
 		s.requireMajorityOfCopies(refs)
 	}
-	if s.countOverflowCopies() == 0 {
-		s.fail("set-up", "no device has an overflow copy")
-	}
+	s.requireOutputsOnMajority(refs)
 	return smallDevices, removeDevices(s.listDevices(), smallDevices...), refs
 }
 
@@ -87,7 +83,7 @@ func TestFailedCopiesAreReplacedIfMembersCannotStoreThem(t *testing.T) {
 	})
 }
 
-func TestDepartureLeavesOverflowCopiesAtSeveralSites(t *testing.T) {
+func TestDepartureBesideSmallDisksLeavesCopiesAtSeveralSites(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		founders, _, refs := s.growAtThreeSites()
@@ -99,7 +95,7 @@ func TestDepartureLeavesOverflowCopiesAtSeveralSites(t *testing.T) {
 }
 
 // Two devices have space, so only the restarted one can replace its copies.
-func TestDamagedOverflowCopiesAreReplacedAfterAStart(t *testing.T) {
+func TestDamagedCopiesBesideSmallDisksAreReplacedAfterAStart(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		_, largeDevices, refs := s.replaceFounders()
@@ -128,12 +124,12 @@ func TestDepartureDoesNotWaitRepeatedlyForSilentCandidates(t *testing.T) {
 		s.runFor(10 * time.Minute)
 		s.dropMessages(allSlots, s.selectDevices(s.listDevices()[10:]...), classOther)
 		if len(s.runDepartures(90*time.Second, founders[0])) > 0 {
-			s.fail("no-progress", "%s has not left beside two devices that ignore CopyQuery", founders[0].name)
+			s.fail("no-progress", "%s has not left beside two devices that ignore unusual messages", founders[0].name)
 		}
 	})
 }
 
-func TestOverflowCopiesOutlastAPowerCutAndAreReplaced(t *testing.T) {
+func TestCopiesBesideSmallDisksOutlastAPowerCutAndAreReplaced(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		smallDevices, largeDevices, refs := s.replaceFounders()
@@ -148,7 +144,7 @@ func TestOverflowCopiesOutlastAPowerCutAndAreReplaced(t *testing.T) {
 	})
 }
 
-func TestOverflowCopiesMoveToMembersThatGainSpace(t *testing.T) {
+func TestShardsReturnToMembersThatGainSpace(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		smallDevices, _, refs := s.replaceFounders()
@@ -157,13 +153,11 @@ func TestOverflowCopiesMoveToMembersThatGainSpace(t *testing.T) {
 		}
 		s.runFor(25 * time.Minute)
 		s.requireOutputsOnMajority(refs)
-		if count := s.countOverflowCopies(); count > 0 {
-			s.fail("no-progress", "%d overflow copies remain; expected 0", count)
-		}
+		s.requireNoShardLimit()
 	})
 }
 
-func TestHoldersOfOverflowCopiesLeaveOnlyWhileOthersHaveSpace(t *testing.T) {
+func TestLargeDisksLeaveOnlyWhileOthersHaveSpace(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		smallDevices, largeDevices, refs := s.replaceFounders()

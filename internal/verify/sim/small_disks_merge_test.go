@@ -9,9 +9,9 @@ import (
 	"cepheid.example/ceres/internal/verify/history"
 )
 
-// forkWithOverflowCopies commits jobCount jobs on the losing side of a fork. It then replaces their holders by five small and two large disks.
+// forkWithSmallDisks commits jobCount jobs on the losing side of a fork. It then replaces their holders by five small and two large disks.
 // The large ones start largeDiskDelay after the small ones.
-func (s *simulation) forkWithOverflowCopies(jobCount int, largeDiskDelay time.Duration) (winners []*device, jobs []*trackedJob, refs []model.BlobRef) {
+func (s *simulation) forkWithSmallDisks(jobCount int, largeDiskDelay time.Duration) (winners []*device, jobs []*trackedJob, refs []model.BlobRef) {
 	s.tuning.ShardCount, s.groupSize, s.blobGracePeriod = 64, 3, 30*time.Second
 	s.executor.blobOutputThreshold, s.executor.blobSize = 255, 512<<10
 	s.formMesh(21)
@@ -45,8 +45,11 @@ func (s *simulation) forkWithOverflowCopies(jobCount int, largeDiskDelay time.Du
 		s.destroyDevice(d)
 		s.runFor(2 * time.Minute)
 	}
-	if s.countOverflowCopies() == 0 {
-		s.fail("set-up", "no device has an overflow copy")
+	lacksOutput := func(d *device) bool {
+		return d.diskCapacity > 0 && d.process.core.GetStatus().OutputsAwaitingSpace > 0
+	}
+	if !slices.ContainsFunc(s.listDevices(), lacksOutput) {
+		s.fail("set-up", "no small disk has a record without its output")
 	}
 	return winners, jobs, refs
 }
@@ -87,10 +90,10 @@ func (s *simulation) awaitEndOfDisputes() {
 	}
 }
 
-func TestMergeKeepsJobsWhoseOutputsAreOverflowCopies(t *testing.T) {
+func TestMergeKeepsJobsWhoseOutputsAreOnlyOnLargeDisks(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 5, func(s *simulation) {
-		_, jobs, refs := s.forkWithOverflowCopies(40, 0)
+		_, jobs, refs := s.forkWithSmallDisks(40, 0)
 		s.linkFaults = nil
 		s.scheduleRepeatedly(120, time.Second/2, func() {
 			for _, d := range s.listDevices() {
@@ -122,10 +125,10 @@ func TestMergeKeepsJobsWhoseOutputsAreOverflowCopies(t *testing.T) {
 	})
 }
 
-func TestSupersededOutputIsFetchedFromOverflowCopies(t *testing.T) {
+func TestSupersededOutputsOfSmallDisksAreSaved(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 5, func(s *simulation) {
-		winners, jobs, refs := s.forkWithOverflowCopies(40, 0)
+		winners, jobs, refs := s.forkWithSmallDisks(40, 0)
 		s.commitCompetingJobs(winners[0], jobs)
 		s.linkFaults = nil
 		s.runFor(10 * time.Minute) // A small disk takes a few outputs in each blobGracePeriod.
