@@ -63,6 +63,16 @@ func TestBenchRunsTallyOnGeneratedSheets(t *testing.T) {
 	}
 }
 
+// A node adds the closures to a route, so only a real one shows whether the driver expects the right output.
+func TestBenchRunsTheMixedPrograms(t *testing.T) {
+	t.Parallel()
+	result := runCeres(t, "", "bench", "--nodes", "1", "--program", "mixed", "--concurrency", "32", "--warmup", "0s", "--duration", "1s", "--timeout", "3m", "--json")
+	report := decodeSuccess[bench.Report](t, result)
+	if report.JobCount < 32 || report.Verdict.History.Promises[history.P2].Verdict != history.VerdictHeld {
+		t.Errorf("unexpected report %s", result.stdout)
+	}
+}
+
 func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t, 1), t.TempDir()

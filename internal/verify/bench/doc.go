@@ -12,7 +12,7 @@
 // --photo-size, with a new EXIF position for each job. Their expected scores come from one run of triage in
 // the driver. Every node compiles the built-in programs 30 s after its start, as a real device does, but
 // the initial nodes share one cache that is filled first. Only a mesh that the command has not created
-// gets the copy of tally.
+// gets copies of tally and route, whose jobs need no lookup of answers or closures.
 //
 // # Fields of the JSON report
 //

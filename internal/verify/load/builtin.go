@@ -22,11 +22,13 @@ const sceneCount = 8
 type BuiltinJobs struct {
 	tally, route, triage client.Program
 	photos               [sceneCount]photo
+	closuresVersion      string // in the output of route
 }
 
 // NewBuiltinJobs encodes photos of evenly spaced sizes in the range of photos, and runs triage once on each
-// for its scores. A mesh that may have real sheets needs usesTallyCopy, so that its sums leave the jobs out.
-func NewBuiltinJobs(ctx context.Context, photos *Photos, usesTallyCopy bool) (*BuiltinJobs, error) {
+// for its scores. A mesh that may have real sheets or closures needs usesCopies: its sums then leave the jobs
+// out, and its closures do not change their routes.
+func NewBuiltinJobs(ctx context.Context, photos *Photos, usesCopies bool) (*BuiltinJobs, error) {
 	tally, tallyErr := programs.Load("tally")
 	route, routeErr := programs.Load("route")
 	triage, triageErr := programs.Load("triage")
@@ -34,9 +36,11 @@ func NewBuiltinJobs(ctx context.Context, photos *Photos, usesTallyCopy bool) (*B
 	if err != nil {
 		return nil, err
 	}
-	jobs := &BuiltinJobs{tally: client.NewProgram(tally), route: client.NewProgram(route), triage: client.NewProgram(triage)}
-	if usesTallyCopy {
-		jobs.tally, err = loadTallyCopy()
+	jobs := &BuiltinJobs{tally: client.NewProgram(tally), route: client.NewProgram(route), triage: client.NewProgram(triage), closuresVersion: client.ClosuresNone}
+	if usesCopies {
+		jobs.tally, tallyErr = loadProgramCopy("tally")
+		jobs.route, routeErr = loadProgramCopy("route")
+		jobs.closuresVersion, err = "", errors.Join(tallyErr, routeErr)
 	}
 	if err != nil || photos.Share == 0 {
 		return jobs, err
@@ -51,6 +55,15 @@ func NewBuiltinJobs(ctx context.Context, photos *Photos, usesTallyCopy bool) (*B
 		})
 	}
 	return jobs, encoders.Wait()
+}
+
+// loadProgramCopy returns a built-in program with an added custom section. Its digest then
+// differs, so the mesh treats it as any user's program.
+func loadProgramCopy(programName string) (client.Program, error) {
+	const customSectionID, name = 0, "ceres-load"
+	module, err := programs.Load(programName)
+	module = append(module, customSectionID, byte(1+len(name)), byte(len(name)))
+	return client.NewProgram(append(module, name...)), err
 }
 
 // runModule returns the stdout of a trusted module that exits with code 0.
@@ -74,10 +87,10 @@ func (b *BuiltinJobs) generateJob(workload *Workload) *Job {
 		job.isPhoto = true
 		return job
 	}
-	program, generateInput := b.tally, GenerateSheet
 	if rand.IntN(2) == 0 {
-		program, generateInput = b.route, generateRoads
+		input, expectedOutput := generateRoads(workload.drawInputSize(), b.closuresVersion)
+		return NewJob(b.route, input, expectedOutput)
 	}
-	input, expectedOutput := generateInput(workload.drawInputSize())
-	return NewJob(program, input, expectedOutput)
+	input, expectedOutput := GenerateSheet(workload.drawInputSize())
+	return NewJob(b.tally, input, expectedOutput)
 }

@@ -10,6 +10,7 @@ func TestBuiltinJobsHaveTheExpectedOutputs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	jobs.closuresVersion = "" // Only a node adds closures.
 	for _, p := range jobs.photos {
 		t.Logf("%d bytes: %s", len(p.content), p.output)
 		if size := len(p.content); size < workload.Photos.MinSize || size > workload.Photos.MaxSize {

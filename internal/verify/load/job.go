@@ -107,7 +107,7 @@ func NewGenerator() (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	tally, err := loadTallyCopy()
+	tally, err := loadProgramCopy("tally")
 	if err != nil {
 		return nil, err
 	}

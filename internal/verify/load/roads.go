@@ -27,7 +27,8 @@ func measureDistance(from, to junction) float64 {
 
 // generateRoads returns GeoJSON of about size bytes and route's output for it. Two parallel roads are
 // connected every 500 m, and between two connections one of them is flooded, so only one route exists.
-func generateRoads(size int) (input, expectedOutput []byte) {
+// closuresVersion is empty if the job gets no closures.
+func generateRoads(size int, closuresVersion string) (input, expectedOutput []byte) {
 	drawJunctions := func(index int) (junctions [2]junction) {
 		for side := range junctions {
 			junctions[side] = junction{3470000 + 500*index + rand.IntN(100), -1960000 + 500*side + rand.IntN(100)}
@@ -58,6 +59,9 @@ func generateRoads(size int) (input, expectedOutput []byte) {
 	for index, position := range path[1:] {
 		distance, positions = distance+measureDistance(path[index], position), append(positions, position.String())
 	}
+	if closuresVersion != "" {
+		closuresVersion = `,"closures_version":"` + closuresVersion + `"`
+	}
 	return input, fmt.Appendf(nil, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%v,"start_offset_m":0,"end_offset_m":0,`+
-		`"flooded_segment_count":%d,"profile":"truck"},"geometry":{"type":"LineString","coordinates":[%s]}}]}`+"\n", math.Round(distance*10)/10, floodedCount, strings.Join(positions, ","))
+		`"flooded_segment_count":%d,"profile":"truck"%s},"geometry":{"type":"LineString","coordinates":[%s]}}]}`+"\n", math.Round(distance*10)/10, floodedCount, closuresVersion, strings.Join(positions, ","))
 }

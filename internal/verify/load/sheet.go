@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/programs"
 )
 
 const sheetHeader = "site,item,quantity,unit\n"
@@ -15,15 +14,6 @@ const sheetHeader = "site,item,quantity,unit\n"
 var sheetItems = []struct{ name, unit string }{
 	{"beans", "kg"}, {"chlorine", "kg"}, {"diesel", "l"}, {"flour", "kg"}, {"lentils", "kg"},
 	{"milk", "l"}, {"rice", "kg"}, {"salt", "kg"}, {"sugar", "kg"}, {"water", "l"},
-}
-
-// loadTallyCopy returns the built-in tally with an added custom section. Its digest
-// then differs from tally's, so no sum or export takes its jobs for sheets.
-func loadTallyCopy() (client.Program, error) {
-	const customSectionID, name = 0, "ceres-load"
-	module, err := programs.Load("tally")
-	module = append(module, customSectionID, byte(1+len(name)), byte(len(name)))
-	return client.NewProgram(append(module, name...)), err
 }
 
 // GenerateSheet returns a CSV sheet of about size bytes and tally's output for it.

@@ -7,7 +7,7 @@ import (
 )
 
 func TestGeneratedSheetsAreNoInputOfASum(t *testing.T) {
-	tally, err := loadTallyCopy()
+	tally, err := loadProgramCopy("tally")
 	if err != nil || sheet.IsResolverInput("load/1", tally.Digest) {
 		t.Errorf("program %s, error %v; expected a program that sums ignore", tally.Digest, err)
 	}
