@@ -176,19 +176,32 @@ func runRegionFaults(s *simulation) {
 	s.useRegion(false)
 	s.foundRegion()
 	duration := s.options.Duration
-	loadTime := scaleWarmUpTime + 3*(failoverTime+settlingTime) + duration + time.Second
+	loadTime := scaleWarmUpTime + 3*(failoverTime+3*settlingTime) + duration + time.Second
 	s.startRegionChurn(loadTime)
 	s.startRegionLoad(s.options.JobRate, loadTime)
 	s.runFor(scaleWarmUpTime)
-	s.measureFailover("the leader", (*device).isLeader)
-	poller := s.findBusiestPoller()
-	s.measureFailover("a poller", func(d *device) bool { return d == poller })
-	s.schedule(0, func() { s.switchOff(s.regionSites[0].slots) })
-	s.measureFailover("the largest site", func(d *device) bool { return d.slot.site == 0 })
+	measureDeath := func(label string, victims []*slot) {
+		s.schedule(0, func() { s.switchOff(victims) })
+		s.measureFailover(label, func(d *device) bool { return slices.Contains(victims, d.slot) })
+		s.startSlots(victims, settlingTime)
+		s.runFor(2 * settlingTime)
+	}
+	if leader := s.drawProcess(func(p *process) bool { return p.device.isLeader() }); leader != nil {
+		measureDeath("the leader", []*slot{leader.device.slot})
+	}
+	if poller := s.findBusiestPoller(); poller != nil {
+		measureDeath("a poller", []*slot{poller.slot})
+	}
+	// In a small region the largest sites are a majority.
+	deadSite, deviceCount := 0, len(s.listRegionSlots())
+	for deadSite+1 < len(s.regionSites) && 8*len(s.regionSites[deadSite].slots) > deviceCount {
+		deadSite++
+	}
+	measureDeath("a large site", s.regionSites[deadSite].slots)
 
 	isCutOff, cutCount := make([]bool, len(s.regionSites)), 0
 	for _, site := range s.random.Perm(len(s.regionSites)) {
-		if count := cutCount + len(s.regionSites[site].slots); site > 0 && 5*(count+len(s.regionSites[0].slots)) <= 2*len(s.listRegionSlots()) {
+		if count := cutCount + len(s.regionSites[site].slots); 5*count <= 2*deviceCount {
 			isCutOff[site], cutCount = true, count
 		}
 	}
