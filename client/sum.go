@@ -53,18 +53,40 @@ type SiteReport struct {
 	SimilarSite string    `json:"similar_site,omitempty"`
 }
 
+// QualifiedItem has the name of another sheet's item with more words, which may say that the goods are spoiled.
+// It makes the sum incomplete until its sheet is corrected, or a [SiteConfirm] names it.
+type QualifiedItem struct {
+	Item     string `json:"item"`
+	BaseItem string `json:"base_item"`
+	SheetID  string `json:"sheet_id"`
+}
+
+// Names are the sites, items and units of recent sheets.
+type Names struct {
+	Sites []string   `json:"sites"`
+	Items []UsedItem `json:"items"`
+	Units []string   `json:"units"`
+}
+
+// UsedItem has the unit that most sheets give it.
+type UsedItem struct {
+	Item string `json:"item"`
+	Unit string `json:"unit"`
+}
+
 // Sum holds the totals of a day or an ID prefix, and the state of each of its sheets.
 type Sum struct {
 	Prefix string `json:"prefix"`
 	Day    string `json:"day,omitempty"`
 	// AsOf is when the node began to read. The sum has every sheet and decision that was saved before then.
 	AsOf time.Time `json:"as_of,omitzero"`
-	// Complete is false if a sheet or site is not settled, UnreachableDevices is positive or a shard could not answer.
-	Complete    bool         `json:"complete"`
-	Sites       []Total      `json:"sites"` // per site, item and unit
-	Items       []Total      `json:"items"` // per item and unit, over all sites
-	Sheets      []Sheet      `json:"sheets"`
-	SiteReports []SiteReport `json:"site_reports,omitempty"`
+	// Complete is false if a sheet, site or item is not settled, UnreachableDevices is positive or a shard could not answer.
+	Complete       bool            `json:"complete"`
+	Sites          []Total         `json:"sites"` // per site, item and unit
+	Items          []Total         `json:"items"` // per item and unit, over all sites
+	Sheets         []Sheet         `json:"sheets"`
+	SiteReports    []SiteReport    `json:"site_reports,omitempty"`
+	QualifiedItems []QualifiedItem `json:"qualified_items,omitempty"`
 	// UnreachableSenders may have sheets in their outboxes, and no [SiteAccept] covers them. UnreachableDevices is at least their number.
 	UnreachableDevices int      `json:"unreachable_devices,omitempty"`
 	UnreachableSenders []Sender `json:"unreachable_senders,omitempty"`
@@ -87,7 +109,7 @@ const (
 	SiteExpect   SiteAction = "expect"   // puts Sites on the list, from Day on
 	SiteClose    SiteAction = "close"    // stops expecting Sites, from Day on
 	SiteExcuse   SiteAction = "excuse"   // Day is complete without Sites
-	SiteConfirm  SiteAction = "confirm"  // Sites are spelt correctly, from Day on
+	SiteConfirm  SiteAction = "confirm"  // Sites, which may be items, are named correctly, from Day on
 	SiteAccept   SiteAction = "accept"   // Day is complete without Devices
 	SiteRetire   SiteAction = "retire"   // no sum waits for Devices, until they return
 	SiteRegister SiteAction = "register" // this device may queue sheets, and sums wait for it

@@ -29,6 +29,8 @@ The worst lists mix categories with items, such as "Food" and "Dog Food".
 
 An answer must also hold on a day when all the rice is rotten and the sheet has no `Rice`. So a sheet with an item of two words now costs one read of its template's hint. Using only the cached answers saves that round trip, but is a day late on a device that sends one sheet a day.
 
+Across sheets, only the sum sees both names, whatever their order. It applies the same function to the day's items, and also requires one unit, because its question holds up everyone's sum. An item that no sheet of the day has in a shorter form is still counted under its full name, on a line of its own, which is what its sheet says.
+
 ## Sites
 
 The same bytes can be a right sheet and a wrong one, so any rule trades needless questions for missed totals. The old rule needed a sum that was nearly right. The new one also asks about the site of the last row if it exceeds each other site and has at least half their sum, in three of four items. With one item and two other sites, or in the first row, it must be within a fifth of the sum. A name such as `Camp 7` or `Hilltop School` is spared.

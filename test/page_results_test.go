@@ -27,8 +27,17 @@ func openPage(t *testing.T, u user) browser {
 	return page
 }
 
+// offerChecksum adds the load program that the page hides, because it takes any input.
+func (b browser) offerChecksum() {
+	b.t.Helper()
+	b.runScript(`document.querySelector("#program").append(new Option("checksum"))`)
+}
+
 func (b browser) submitPaths(program string, paths ...string) {
 	b.t.Helper()
+	if program == "checksum" {
+		b.offerChecksum()
+	}
 	b.runActions(chromedp.SetValue("#program", program), chromedp.SetUploadFiles("#input", paths))
 	b.pressButton("Submit")
 }

@@ -101,7 +101,7 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	headquarters.requireSum(0, "130")
 
 	page.sendCorrection(formatSheet("Camp 1", "n/a"))
-	page.waitForState(`Not counted: the job exited with code 1: tally: row 2`)
+	page.waitForState(`Not counted: row 2`)
 	page.waitForText("#recent", `its sender was told: the job exited with code 1: tally: row 2`)
 	page.checkLayout("rejected")
 	headquarters.requireSum(3, "130")

@@ -182,6 +182,8 @@ func TestWebPage(t *testing.T) {
 	page.waitForState("Not counted")
 	page.waitForState("many")
 
+	page.waitForCondition(`!/checksum|spin/.test(document.querySelector("#program").textContent)`)
+	page.offerChecksum()
 	page.runActions(chromedp.SetValue("#program", "checksum"))
 	page.submitFile("a.txt", "", "text")
 	page.waitForState("Committed")

@@ -23,7 +23,7 @@ func (*sitesCommand) Help() string {
 	expect SITE...      puts sites on the list from the day on; any other name is then asked about
 	close SITE...       stops expecting sites from the day on
 	excuse SITE...      completes that one day without them
-	confirm SITE...     says that similar names are different sites
+	confirm SITE...     says that similar names are different sites, or usable items
 	accept [DEVICE...]  completes the day without these devices, or all that it waits for now
 	undo ID             cancels one of these decisions
 	retire [DEVICE...]  stops all sums from waiting for devices that are gone for good

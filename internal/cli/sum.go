@@ -126,6 +126,21 @@ func checkSites(sum *client.Sum) (err error) {
 	return err
 }
 
+// checkItems returns an error, with the remedies, if the name of an item may say that it cannot be used.
+func checkItems(sum *client.Sum) error {
+	var lines, names string
+	for _, report := range sum.QualifiedItems {
+		lines += "\n  " + escapeLine(fmt.Sprintf("%s, in %s: it is %s with more words", report.Item, report.SheetID, report.BaseItem))
+		names += " " + quoteArgument(report.Item)
+	}
+	if lines == "" {
+		return nil
+	}
+	return newExitError(exitSilentSites, "the sum is incomplete, because an item may be goods that cannot be used:%s\n"+
+		"  If it is spoiled or not on hand: ceres correct --other-sites ID FILE, without its row\n"+
+		"  If it is an item of its own: ceres sites confirm --day %s%s", lines, sum.Day, names)
+}
+
 // checkDevices returns an error, with the remedy, if an outbox may hold a sheet of the sum's day.
 func checkDevices(sum *client.Sum) error {
 	if sum.UnreachableDevices == 0 {
@@ -170,7 +185,7 @@ func checkSum(sum *client.Sum) error {
 	for _, listed := range sum.Sheets {
 		counts.add(listed.State)
 	}
-	return errors.Join(describeFailures(failures), counts.check("the sum"), checkSites(sum), checkDevices(sum))
+	return errors.Join(describeFailures(failures), counts.check("the sum"), checkSites(sum), checkItems(sum), checkDevices(sum))
 }
 
 // reportSum writes what the totals lack to stderr, and returns an error if they may be incomplete.

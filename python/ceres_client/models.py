@@ -282,6 +282,18 @@ class JobPage(TypedDict):
     """Absent on the last page."""
 
 
+class UsedItem(TypedDict):
+    item: str
+    unit: str
+    """The one that most sheets give the item."""
+
+
+class Names(TypedDict):
+    items: list[UsedItem]
+    sites: list[str]
+    units: list[str]
+
+
 class SheetOptions(TypedDict):
     add: NotRequired[bool]
     again: NotRequired[bool]
@@ -667,6 +679,12 @@ class StreamRequest(TypedDict):
     """As the parameter of a PUT."""
 
 
+class QualifiedItem(TypedDict):
+    base_item: str
+    item: str
+    sheet_id: str
+
+
 class SiteReport(TypedDict):
     reason: NotRequired[str]
     similar_site: NotRequired[str]
@@ -698,6 +716,8 @@ class Sum(TypedDict):
     may_lack_decisions: NotRequired[bool]
     """The day has sheets from before the severe recovery step, and no acceptance since. unreachable_devices is then positive."""
     prefix: str
+    qualified_items: NotRequired[list[QualifiedItem]]
+    """Each has the name of another sheet's item with more words. It makes the sum incomplete until its sheet is corrected, or the site decision confirm names it."""
     sheets: list[Sheet]
     site_decisions: NotRequired[list[SiteDecision]]
     site_reports: NotRequired[list[SiteReport]]

@@ -1,8 +1,9 @@
 // The card of one upload: its state, its output, and the buttons that settle it.
 import { createButton, createContainer, createElement } from "./dom.js";
+import { editEntry } from "./entry.js";
 import { isRecent, MAX_AGE_MS } from "./freshness.js";
 import { createOutputDetails } from "./output.js";
-import { createDecisionButtons, createState, updateState } from "./sheet.js";
+import { createCorrectionButtons, createDecisionButtons, createState, isCorrectable, updateState } from "./sheet.js";
 import { SHEET_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
@@ -23,6 +24,12 @@ function createDeliveryButtons(upload, result, actions) {
   return [createButton("Make it a delivery", () => actions.addUpload(correction))];
 }
 
+/** @param {Upload} upload @param {import("./entry.js").Entry} entry @param {Sheet} result @returns {HTMLElement[]} */
+function createEditButtons({ name }, entry, result) {
+  if (result.state === "refused") return [createButton("Edit the rows", () => editEntry(entry, entry.target))];
+  return isCorrectable(result) ? [createButton("Edit the rows", () => editEntry(entry, { id: result.id, name }))] : [];
+}
+
 /** @param {Upload} upload @param {Sheet} result @param {Actions} actions @returns {HTMLElement[]} */
 function createControls(upload, result, actions) {
   const hide = createButton(upload.photo ? "Remove from list and ranking" : "Hide", () => actions.removeUpload(upload));
@@ -34,14 +41,8 @@ function createControls(upload, result, actions) {
     return [day, createButton("Count it for this day", () => day.reportValidity() && resend()), hide];
   }
   if (result.isResendable) return [createButton("Send it again", () => actions.resend(upload, {})), hide];
-  const file = Object.assign(document.createElement("input"), { type: "file", hidden: true });
-  file.addEventListener("change", () => {
-    if (file.files?.[0]) actions.addUpload({ program: SHEET_PROGRAM, name: file.files[0].name, content: file.files[0], answers: { replaces: result.id } });
-    file.value = "";
-  });
-  const isCorrectable = ["counted", "rejected"].includes(result.state) || ["unknown_site", "row_dates", "changed_answer"].includes(result.question ?? "");
   return [
-    ...(isCorrectable ? [createButton("Send a correction", () => file.click()), file] : []),
+    ...(upload.entry ? createEditButtons(upload, upload.entry, result) : createCorrectionButtons(result, actions.addUpload)),
     ...createDeliveryButtons(upload, result, actions),
     ...createDecisionButtons(result, (request) => actions.decide(upload, request)),
     ...(["pending", "queued", "undecided", "rejected"].includes(result.state) ? [] : [hide]),

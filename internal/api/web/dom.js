@@ -48,6 +48,19 @@ export function createButton(label, handle) {
   return button;
 }
 
+/** A form's button moves the page, so the second tap of a double tap on it would hit something else.
+ * @returns {void} */
+export function ignoreSecondTaps() {
+  let isAfterSubmit = false;
+  document.addEventListener("click", (event) => {
+    if (event.detail <= 1) isAfterSubmit = event.target instanceof HTMLButtonElement && event.target.type === "submit" && event.target.form !== null;
+    else if (isAfterSubmit) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  }, true);
+}
+
 /** @param {string} tag @param {string} className @param {HTMLElement[]} children @returns {HTMLElement} */
 export function createContainer(tag, className, children) {
   const container = createElement(tag, "", className);

@@ -13,3 +13,6 @@ export const makePause = (startTime) => ({ startTime: Date.now(), duration: Math
 /** Uses the wall clock, because performance.now may stop while a phone sleeps.
  * @param {number | undefined} readTime from Date.now; undefined after a failed read @param {number} maxAge in ms @returns {boolean} */
 export const isRecent = (readTime, maxAge) => readTime !== undefined && readTime <= Date.now() && Date.now() - readTime < maxAge;
+
+/** How long the error of a decision stays, once the node answers again. */
+export const PROBLEM_LIFETIME_MS = 15_000;

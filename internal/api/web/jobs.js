@@ -1,6 +1,7 @@
 // The forms that submit and find jobs.
 import { formatIdQuery, generateId, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
+import { initializeEntry } from "./entry.js";
 import { formatLimit, programSizes } from "./limits.js";
 import { copySelection, initializeShared, isListCurrent, listConflictingMaps, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
@@ -10,6 +11,7 @@ import { initializeTrip, readTrip } from "./trip.js";
 import { addUpload, restoreUploads } from "./uploads.js";
 
 const MAX_FOUND_COUNT = 10;
+const LOAD_PROGRAMS = ["checksum", "spin"];
 
 /** @type {Set<string>} */
 const builtinNames = new Set();
@@ -146,7 +148,7 @@ export function initializeJobs({ builtin }) {
     programSizes.set(name, size);
   }
   getElement("program").append(
-    ...builtin.map(({ name, description }) => new Option(`${name}: ${description}`, name)),
+    ...builtin.filter(({ name }) => !LOAD_PROGRAMS.includes(name)).map(({ name, description }) => new Option(`${name}: ${description}`, name)),
     new Option("Your own WebAssembly module…", ""),
   );
   for (const id of ["program", "module"]) getElement(id).addEventListener("change", showProgramFields);
@@ -164,4 +166,5 @@ export function initializeJobs({ builtin }) {
   handleSubmit("lookup-form", () => findJobs(getInput("lookup-id").value.trim()));
   loadToday();
   restoreUploads();
+  initializeEntry();
 }

@@ -67,7 +67,7 @@ function showRecent(submissions) {
   list.querySelectorAll("small").forEach((detail, index) => {
     const { state, failure, age_s: age } = latest[index];
     // The node records its response, and no later decision.
-    detail.textContent = `${formatAge(age)} ago: ${failure ? `its sender was told: ${failure}` : state}`;
+    detail.textContent = `${formatAge(age)} ago: ${failure ? `its sender was told: ${failure}` : state === "saved" ? "was saved; open it for its result" : state}`;
     detail.classList.toggle("failure", Boolean(failure));
   });
   getElement("recent-empty").hidden = latest.length > 0;

@@ -1,18 +1,20 @@
 // The questions of tally about a sheet. An answer holds for everyone, and the sheet is counted once none is open.
 import { ApiError, sendBlob } from "./api.js";
 import { createButton, createContainer, createElement } from "./dom.js";
+import { createRepairs } from "./repair.js";
 import { getSheet } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {{answer: string, text: string, for_file?: boolean}} Choice */
 /** @typedef {{text: string, choices: Choice[], answer?: string, disputed_answers?: string[]}} Question */
-/** @typedef {{questions: Question[], seen?: string[], error?: string, sheet?: Sheet}} Questionnaire */
+/** @typedef {{questions: Question[], seen?: string[], error?: string, rejected_rows?: import("./repair.js").RejectedRow[], sheet?: Sheet}} Questionnaire */
 /** @typedef {{element: HTMLElement, sheet: Sheet, decide: import("./sheet.js").Decide, file?: Blob, current?: Questionnaire, isBusy?: boolean}} Form */
 
 // Parts of the node's messages.
 const COMMAND_MENTION = "`ceres answer";
 const QUESTION_PREFIX = "tally: question: ";
 const USED_ANSWERS_PREFIX = "used the answers ";
+const ROW_ERROR_PATTERN = /\brow \d+(: | writes )/;
 const MAX_FORM_COUNT = 200;
 
 /** A form outlives its card, which each new sum replaces.
@@ -75,20 +77,21 @@ function createQuestion(form, { text, choices, answer: currentAnswer, disputed_a
 
 /** Shows one open question at a time, because its answer can settle or change the others.
  * @param {Form} form @param {Questionnaire} questionnaire @returns {HTMLElement[]} */
-function createQuestions(form, { questions, error, sheet }) {
+function createQuestions(form, { questions, error, sheet, rejected_rows: rejectedRows = [] }) {
   const open = questions.filter(({ answer }) => !answer);
   const answered = questions.filter(({ answer }) => answer);
   const history = Object.assign(createContainer("details", "", [
     createElement("summary", `Change an answer (${answered.length})`), ...answered.map((question) => createQuestion(form, question)),
-  ]), { open: open.length === 0 && (form.sheet.state === "counted" || Boolean(error)) });
+  ]), { open: open.length === 0 && (form.sheet.state === "counted" || Boolean(error) && rejectedRows.length === 0) });
   const isCountable = open.length === 0 && !error && !sheet && form.sheet.state !== "counted";
   return [
     ...open.slice(0, 1).map((question) => createQuestion(form, question)),
     ...(open.length > 1 ? [createElement("p", `Questions after this one: ${open.length - 1}.`, "hint")] : []),
-    ...(error ? [createElement("p", `With these answers it cannot be counted: ${error}`, "notice error")] : []),
+    ...(rejectedRows.length > 0 ? createRepairs(rejectedRows, (answers) => updateForm(form, [...answers.map((answer) => ["answer", answer]), ["recount", "true"]])) : []),
+    ...(error && rejectedRows.length === 0 ? [createElement("p", `${answered.length > 0 ? "With these answers it cannot be counted" : "The file must be edited"}: ${error}`, "notice error")] : []),
     ...(isCountable ? [createButton("Count it with the current answers", () => updateForm(form, [["recount", "true"]]))] : []),
     ...(answered.length > 0 ? [history] : []),
-    createElement("p", "An answer holds on every device, for all sheets with these column titles.", "hint"),
+    ...(questions.some(({ choices }) => !choices[0].for_file) ? [createElement("p", "An answer holds on every device, for all sheets with these column titles.", "hint")] : []),
   ];
 }
 
@@ -96,12 +99,14 @@ function createQuestions(form, { questions, error, sheet }) {
  * @param {Sheet} sheet @param {import("./sheet.js").Decide} decide @param {string} cardKey tells the cards of one sheet apart @returns {HTMLElement[]} */
 export function createQuestionForm(sheet, decide, cardKey) {
   const needsAnswer = ["rejected", "undecided"].includes(sheet.state) && Boolean(sheet.reason?.includes(COMMAND_MENTION));
-  if (!needsAnswer && !(sheet.state === "counted" && sheet.omissions?.some(isAnswerList))) return [];
+  const needsRepair = sheet.state === "rejected" && !hasOpenQuestions(sheet) && ROW_ERROR_PATTERN.test(sheet.reason ?? "");
+  if (!needsAnswer && !needsRepair && !(sheet.state === "counted" && sheet.omissions?.some(isAnswerList))) return [];
   const key = JSON.stringify([cardKey, sheet.id, sheet.state]);
   const form = forms.get(key) ?? { element: createContainer("div", "questions", []), sheet, decide };
   if (!forms.has(key)) {
     if (forms.size >= MAX_FORM_COUNT) forms.delete(forms.keys().next().value ?? "");
-    form.element.append(createButton(hasOpenQuestions(sheet) ? "Answer the questions" : "Review the answers", () => updateForm(form, [])));
+    const label = needsRepair ? "Repair the rows" : hasOpenQuestions(sheet) ? "Answer the questions" : "Review the answers";
+    form.element.append(createButton(label, () => updateForm(form, [])));
   }
   forms.set(key, Object.assign(form, { sheet, decide }));
   return [form.element];

@@ -2,7 +2,7 @@
 import { createButton, createContainer, createElement, createTable, setText } from "./dom.js";
 import { describeDevice, describeSender } from "./format.js";
 import { createQuestionForm, hasOpenQuestions, isAnswerList } from "./questions.js";
-import { decideSheet, getSheet } from "./transfer.js";
+import { decideSheet, getSheet, SHEET_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").OtherSheet} OtherSheet */
@@ -11,6 +11,8 @@ import { decideSheet, getSheet } from "./transfer.js";
 const MAX_NAMED_SITES = 3;
 const MAX_CONFIRMED_TOTALS = 15;
 const SHEET_ID_PATTERN = /tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g;
+// The card has a button for each command.
+const COMMAND_ADVICE_PATTERN = /(; |, and stays one until |\n?tally: [^\n`]*)`ceres .*|^the job exited with code 1: tally: /g;
 /** @type {Record<string, string>} */
 const UNDO_LABELS = {
   replace: "Undo the replacement", replaced: "Undo the replacement", confirm: "Undo the answer", withdraw: "Undo the withdrawal", delivery: "It is no delivery",
@@ -51,7 +53,7 @@ function describeOrigin({ sites = [], sent_at: sentAt, device = "", device_name:
 /** @param {Sheet | undefined} sheet @param {boolean} isSheet @param {boolean} isCurrent @returns {[string, string]} the text and its severity */
 function describeState(sheet, isSheet, isCurrent) {
   const notDone = isSheet ? "Not counted" : "No result";
-  const reason = sheet?.reason?.replace(SHEET_ID_PATTERN, (id, day, stem) => `${knownSheets.get(id)?.name ?? `a version of ${stem}`}${day === sheet.day ? "" : ` on ${day}`}`);
+  const reason = sheet?.reason?.replace(COMMAND_ADVICE_PATTERN, "").replace(SHEET_ID_PATTERN, (id, day, stem) => `${knownSheets.get(id)?.name ?? `a version of ${stem}`}${day === sheet.day ? "" : ` on ${day}`}`);
   switch (sheet?.state) {
     case undefined: return [`${notDone} yet: sending…`, ""];
     case "queued": return [`${notDone} yet: queued, not saved. The node sends it as soon as the mesh can take it.`, "warning"];
@@ -152,6 +154,28 @@ async function confirmRemoval(id, restoredId) {
   const hasTotals = sheet.state === "counted" || (sheet.state === "undecided" && sheet.last_decision?.action === "replace");
   const paragraphs = [...(hasTotals ? [describeTotals(sheet, "leave the sum")] : []), ...restored.map((other) => describeTotals(other, "return to the sum"))];
   return paragraphs.length === 0 || confirm(paragraphs.join("\n\n"));
+}
+
+/** @param {Sheet} sheet @returns {boolean} */
+export const isCorrectable = ({ state, question = "" }) => ["counted", "rejected"].includes(state) || ["unknown_site", "row_dates", "changed_answer"].includes(question);
+
+/** @param {Sheet} sheet @param {(fields: Partial<import("./uploads.js").Upload>) => void} send @returns {HTMLElement[]} */
+export function createCorrectionButtons(sheet, send) {
+  if (!isCorrectable(sheet)) return [];
+  const file = Object.assign(document.createElement("input"), { type: "file", hidden: true });
+  /** @type {Record<string, string>} */
+  let answers = {};
+  file.addEventListener("change", () => {
+    if (file.files?.[0]) send({ program: SHEET_PROGRAM, name: file.files[0].name, content: file.files[0], answers: { replaces: sheet.id, ...answers } });
+    file.value = "";
+  });
+  /** @param {string} label @param {Record<string, string>} chosen @returns {HTMLElement} */
+  const offerFile = (label, chosen) => createButton(label, () => {
+    answers = chosen;
+    file.click();
+  });
+  const mayBeDelivery = sheet.sent_at && !sheet.delivery && !sheet.repeated && sheet.state === "counted";
+  return [offerFile("Send a correction", {}), ...(mayBeDelivery ? [offerFile("Send it as a delivery instead", { add: "true" })] : []), file];
 }
 
 /** @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */

@@ -3,14 +3,16 @@ import { generateId, requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
 import { describeDevice } from "./format.js";
-import { isRecent, makePause } from "./freshness.js";
-import { createDecisionButtons, createState, formatQuantity, getName, joinSites, recordNames, updateState } from "./sheet.js";
+import { isRecent, makePause, PROBLEM_LIFETIME_MS } from "./freshness.js";
+import { createCorrectionButtons, createDecisionButtons, createState, formatQuantity, getName, joinSites, recordNames, updateState } from "./sheet.js";
+import { addUpload } from "./uploads.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[], devices?: string[]}} SiteDecision */
 /** @typedef {{day: string, as_of: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean, has_refused_fork?: boolean,
- *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
+ *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[],
+ *   qualified_items?: {item: string, base_item: string, sheet_id: string}[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
 const REQUEST_TIMEOUT_MS = 300_000;
@@ -20,6 +22,7 @@ const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
 let shownSum;
 let pause = { startTime: 0, duration: 0 };
 let loadCount = 0;
+let errorTime = 0;
 
 /** @param {string} day empty for today @returns {Promise<Sum>} */
 export const getSum = (day) => requestJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -32,6 +35,7 @@ async function decide(request) {
   const message = await request().then(() => "", (error) => `Error: ${error.message}`);
   await loadSum();
   showText("sum-error", message);
+  errorTime = Date.now();
 }
 
 /** @param {string} text @param {string} severity @param {string} label @param {SiteDecision} decision @returns {HTMLElement} */
@@ -63,6 +67,9 @@ function createSiteNotices(sum) {
       createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
     ...reports.filter(({ state }) => state === "similar").map(({ site, reason }) => (
       createSiteNotice(`${site}: ${reason}. If it is misspelt, correct or withdraw its sheet.`, "warning", "The name is right", { action: "confirm", day, sites: [site] }))),
+    ...(sum.qualified_items ?? []).map(({ item, base_item: baseItem, sheet_id: id }) => createSiteNotice(
+      `${item} is ${baseItem} with more words. If it is spoiled or not on hand, correct ${getName(sum.sheets.find((sheet) => sheet.id === id) ?? { id, state: "" })}.`,
+      "warning", "It can be used", { action: "confirm", day, sites: [item] })),
     ...decisions.filter(({ action }) => action === "excuse" || action === "accept").map(({ id, sites, devices = [] }) => createSiteNotice(
       sites ? `Excused for this day: ${sites.join(", ")}.` : `Unreachable devices are accepted${devices.length > 0 ? `: ${joinSites(devices)}` : ""}.`,
       "", "Undo", { action: "undo", day, id })),
@@ -70,9 +77,15 @@ function createSiteNotices(sum) {
   ];
 }
 
+/** @param {Partial<import("./uploads.js").Upload>} fields @returns {void} */
+function sendCorrection(fields) {
+  getElement("send-tab").click();
+  addUpload(fields);
+}
+
 /** @param {Sheet} sheet @returns {HTMLElement} */
 function createSheetCard(sheet) {
-  const controls = createContainer("div", "controls", createDecisionButtons(sheet, decide));
+  const controls = createContainer("div", "controls", [...createCorrectionButtons(sheet, sendCorrection), ...createDecisionButtons(sheet, decide)]);
   const card = createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(sheet, decide), controls, createElement("p", sheet.id, "hint job-id")]);
   updateState(card, sheet, true, true);
   return card;
@@ -102,6 +115,7 @@ function describeSum(sum) {
     "sheets not counted": sum.sheets.filter(({ state }) => !SETTLED_STATES.includes(state)).length,
     "silent sites": sum.site_reports?.filter(({ state }) => state === "silent").length,
     "similar site names": sum.site_reports?.filter(({ state }) => state === "similar").length,
+    "unclear items": sum.qualified_items?.length,
     "unreachable devices": sum.unreachable_devices,
     "shards without an answer": sum.failed_shards.length,
   }).filter(([, count]) => count);
@@ -151,8 +165,8 @@ async function loadSum() {
   const isUnchanged = JSON.stringify({ ...result, as_of: "" }) === JSON.stringify({ ...shownSum, as_of: "" });
   shownSum = result;
   showText("sum-time", `As of ${formatAsOf(result)}.`);
+  if (!isUnchanged || !isRecent(errorTime, PROBLEM_LIFETIME_MS)) showText("sum-error", "");
   if (isUnchanged) return showSumState(); // the cards keep their focus
-  showText("sum-error", "");
   renderSum();
 }
 

@@ -44,7 +44,9 @@ export const decideSheet = ({ id, decision_count: decisionCount = 0 }, action, p
  * @param {Job} job @returns {Promise<Sheet>} */
 async function describeJob({ id, outcome, origin }) {
   if (!outcome) return { id, state: "pending" };
-  if (outcome.stderr.startsWith(`${SHEET_PROGRAM}: `) || atob(outcome.output ?? "").startsWith(SHEET_HEADER) || id.startsWith(`${SHEET_PROGRAM}/`)) return getSheet(id);
+  const mayBeSheet = outcome.stderr.startsWith(`${SHEET_PROGRAM}: `) || atob(outcome.output ?? "").startsWith(SHEET_HEADER) || id.startsWith(`${SHEET_PROGRAM}/`);
+  const sheet = mayBeSheet ? await getSheet(id).catch(ignoreNotFound) : undefined; // another program may write the same header
+  if (sheet) return sheet;
   const job = { id, origin, name: origin?.file };
   if (outcome.kind === "limit_exceeded") return { ...job, state: "failed", reason: `the job exceeded its ${outcome.limit} limit` };
   if (outcome.exit_code !== 0) return { ...job, state: "failed", reason: `the job exited with code ${outcome.exit_code}: ${outcome.stderr}` };

@@ -1,7 +1,7 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
 import { ApiError, formatIdQuery, generateId } from "./api.js";
 import { getElement, showText } from "./dom.js";
-import { isRecent, makePause } from "./freshness.js";
+import { isRecent, makePause, PROBLEM_LIFETIME_MS } from "./freshness.js";
 import { createLimiter } from "./limiter.js";
 import { checkSize } from "./limits.js";
 import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
@@ -27,6 +27,7 @@ import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM, SHEET_
  * @property {Blob} [module]
  * @property {Blob} [content] kept until the upload has a result that is not resendable, and for the drawing of a route
  * @property {import("./photos.js").Photo} [photo]
+ * @property {import("./entry.js").Entry} [entry] the rows of a sheet that was typed
  * @property {Sheet} [result]
  * @property {number} [readTime] of result; absent if the last read failed
  * @property {number} [sentFraction] of content, while it is being sent
@@ -54,6 +55,8 @@ let isRenderScheduled = false;
 let scrollTarget;
 /** @type {WeakMap<Upload, number>} */
 const refreshTimes = new WeakMap();
+/** @type {WeakMap<Upload, number>} when a decision has failed */
+const problemTimes = new WeakMap();
 let listingPause = { startTime: 0, duration: 0 };
 
 /** Renders at most once per frame.
@@ -109,6 +112,12 @@ async function readPhoto({ name, program, content }, { id, state }) {
   return { name, scores: await callNode("GET", `/v1/jobs//output${formatIdQuery(id)}`), preview: await createPreview(content) };
 }
 
+/** @param {HTMLElement | undefined} card @returns {boolean} */
+function isPartlyVisible(card) {
+  const { top = 0, bottom = 0 } = card?.getBoundingClientRect() ?? {};
+  return bottom > 0 && top < innerHeight;
+}
+
 /** @param {Upload} upload @returns {Promise<void>} */
 async function driveUpload(upload) {
   const showProgressOfFile = (/** @type {number} */ fraction) => {
@@ -131,6 +140,11 @@ async function driveUpload(upload) {
     upload.isDelayed = true;
     if (upload.result?.state === previousState) renderUploads();
     else await saveUpload(upload);
+    // The card has grown, and its reason or question may be below the screen.
+    if (needsAttention(upload) && batch.length === 1 && batch[0] === upload && isPartlyVisible(shownCards.get(upload))) {
+      scrollTarget = upload;
+      renderUploads();
+    }
     if (!hasResult(upload)) await new Promise((resolve) => setTimeout(resolve, delay));
   }
   if (upload.answers.replaces) await refreshSheets(true);
@@ -148,7 +162,9 @@ async function refreshSheet(upload) {
   upload.readTime = latest === result ? undefined : readTime;
   loadNames(latest).finally(renderUploads);
   if (latest.state === result.state) latest.repeated = result.repeated;
-  if (JSON.stringify(latest) === JSON.stringify(result)) return;
+  const hasOldProblem = latest !== result && upload.problem && !isRecent(problemTimes.get(upload), PROBLEM_LIFETIME_MS);
+  if (hasOldProblem) upload.problem = "";
+  else if (JSON.stringify(latest) === JSON.stringify(result)) return;
   upload.result = latest;
   await saveUpload(upload);
 }
@@ -180,6 +196,7 @@ async function decide(upload, request) {
     Object.assign(upload, { result: await request(), readTime: Date.now(), problem: "" });
   } catch (error) {
     upload.problem = /** @type {Error} */ (error).message;
+    problemTimes.set(upload, Date.now());
     refreshTimes.delete(upload);
   }
   await saveUpload(upload);

@@ -70,6 +70,7 @@ func (r *Resolution) SumDay(day string, conditions Conditions) (*client.Sum, err
 	}, false)
 	r.askForDays(sum)
 	r.addSiteReports(sum)
+	r.addQualifiedItems(sum)
 	r.addUnreachableDevices(sum, conditions)
 	return sum, r.addTotals(sum)
 }
@@ -182,7 +183,7 @@ func (r *Resolution) visitCountedRows(states []client.Sheet, visit func(*sheet, 
 
 // addTotals adds up the counted sheets of sum, and sets sum.Complete.
 func (r *Resolution) addTotals(sum *client.Sum) (err error) {
-	sum.Complete = sum.UnreachableDevices == 0 &&
+	sum.Complete = sum.UnreachableDevices == 0 && len(sum.QualifiedItems) == 0 &&
 		!slices.ContainsFunc(sum.SiteReports, func(report client.SiteReport) bool { return !report.State.IsSettled() }) &&
 		!slices.ContainsFunc(sum.Sheets, func(state client.Sheet) bool { return !state.State.IsSettled() })
 	siteTable, itemTable, accumulators := table{}, table{}, map[*name][2]*accumulator{}
