@@ -93,3 +93,11 @@ func (all answers) judgeTag(candidate source.Tag) (result verdict) {
 	}
 	return result
 }
+
+// makeDoubtTags returns a doubt about something other than a property, unless an answer ignores it.
+func (all answers) makeDoubtTags(key, value string, cause cause) []doubtTag {
+	if verdict := all.judgeTag(source.Tag{Key: key, Value: value}); verdict == verdictIgnored || verdict == verdictDismissed {
+		return nil
+	}
+	return []doubtTag{{key, value, cause}}
+}

@@ -221,7 +221,7 @@ func (c *checker) buildGraph(roadLayers []*graph.Layer, excludedFlags graph.Flag
 			if g.Edges[edge].Flags&excludedFlags != 0 {
 				name, _ := g.GetText(edge)
 				d := doubt{reach: reachVicinity, feature: fmt.Sprintf("%s (%q)", layer.Label, name),
-					tags: c.makeDoubtTags(geometryKey, "line", causeUnknownFeature)}
+					tags: c.answers.makeDoubtTags(geometryKey, "line", causeUnknownFeature)}
 				c.doubts.AddShape(graph.Shape{Kind: graph.ShapeLine, Radius: graph.PositionTolerance, Text: d.encode(),
 					Positions: g.AppendPositions(nil, edge)})
 			}
@@ -249,8 +249,8 @@ func Load(input io.Reader, options Options) (*Map, error) {
 		return nil, err
 	}
 	m, err := c.finish()
-	if err == nil && m.Graph != nil {
-		m.addOffRoadDoubts(c.makeDoubtTags(geometryKey, "offroad", causeOffRoad))
+	if err == nil && m.Graph != nil && len(m.layers[0].Closures) > 0 {
+		m.addMisplacedDoubts(m.Graph, m.layers[0].Closures, c.answers)
 	}
 	return m, err
 }

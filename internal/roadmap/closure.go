@@ -30,11 +30,11 @@ var (
 // addClosure makes every part of f block. tags are those that no answer has ignored.
 func (c *checker) addClosure(f *source.Feature, tags source.Tags) error {
 	if len(f.Parts) == 0 {
-		c.addDoubt(f, doubt{tags: c.makeDoubtTags(geometryKey, "none", causeNoGeometry)}, 0)
+		c.addDoubt(f, doubt{tags: c.answers.makeDoubtTags(geometryKey, "none", causeNoGeometry)}, 0)
 		return nil
 	}
 	if f.IsIncomplete {
-		c.addDoubt(f, doubt{tags: c.makeDoubtTags(geometryKey, "incomplete", causeIncomplete)}, 0)
+		c.addDoubt(f, doubt{tags: c.answers.makeDoubtTags(geometryKey, "incomplete", causeIncomplete)}, 0)
 	}
 	size := parseSize(tags)
 	for parts := f.Parts; len(parts) > 0; {
@@ -192,22 +192,6 @@ func (c *checker) addSizeDoubt(f *source.Feature, positions []geo.Position, maxR
 	buffer := source.Feature{Location: f.Location, Tags: f.Tags, Name: f.Name}
 	buffer.AddPart(source.Polygon, makeRing(box.Expand(geo.NewPlane(box.Low).ConvertMargin(maxRadius)))...)
 	c.addDoubt(&buffer, doubt{reach: reachVicinity, tags: doubts}, 0)
-}
-
-// addOffRoadDoubts asks about each Point of the text documents that has no radius, and is too far from the roads to
-// block one. Compile refuses such a Point. tags is nil if an answer ignores them.
-func (m *Map) addOffRoadDoubts(tags []doubtTag) {
-	const radius = 10_000 // metres from the Point within which a route may use the road that it means
-	if tags == nil || m.ignoredKeys[geometryKey] || len(m.layers[0].Closures) == 0 {
-		return
-	}
-	matcher, d := graph.NewMatcher(m.Graph, graph.FullAccess), doubt{reach: reachVicinity, feature: "the closure", tags: tags}
-	m.layers[0].Closures.VisitShapes(func(kind graph.ShapeKind, _ geo.Box) bool { return kind == graph.ShapePoint },
-		func(s *graph.Shape) {
-			if s.Radius == 0 && matcher.MeasureRoadDistance(s.Positions[0], graph.MaxPointOffset) > graph.MaxPointOffset {
-				m.doubts.AddShape(graph.Shape{Kind: graph.ShapeLine, Radius: radius, Text: d.encode(), Positions: s.Positions})
-			}
-		})
 }
 
 func makeRing(box geo.Box) []geo.Position {

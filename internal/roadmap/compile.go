@@ -76,7 +76,7 @@ func Compile(readSource func(*source.Reader) error, options Options) (*Layer, er
 		}
 		result.Notices = append(result.Notices, next.text)
 	}
-	err = result.compareClosures(&compiled, options)
+	err = result.compareClosures(&compiled, options.Roads, c.answers)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (c *checker) checkRole(m *Map) error {
 		return fmt.Errorf("the layer has no road inside --bbox %s, which is WEST,SOUTH,EAST,NORTH", c.bounds)
 	case c.role == RoleRoads:
 		return errors.New("the layer has no road; expected lines, or OpenStreetMap ways with their nodes")
-	case c.unmarked.FeatureCount > 0 && c.makeDoubtTags(geometryKey, "unmarked", causeUnknownFeature) != nil:
+	case c.unmarked.FeatureCount > 0 && c.answers.makeDoubtTags(geometryKey, "unmarked", causeUnknownFeature) != nil:
 		// A flood may well be tagged as water, so a map's keys do not make a feature of such a layer harmless.
 		c.unmarked.Key, c.unmarked.Values = geometryKey, []string{"unmarked"}
 		c.unmarked.Cause = "the layer has no road, so it is one of closures, and this feature is not marked"
@@ -145,8 +145,8 @@ func summarizeLayer(layer *graph.Layer) (summary Summary) {
 }
 
 // compareClosures refuses a closure that was meant for a road and misses it, and lists the roads that the others block.
-func (l *Layer) compareClosures(layer *graph.Layer, options Options) (err error) {
-	g, roadLayers := layer.Graph, options.Roads
+func (l *Layer) compareClosures(layer *graph.Layer, roadLayers [][]byte, given answers) (err error) {
+	g := layer.Graph
 	if g == nil && len(roadLayers) > 0 && l.Summary.ClosureCount > 0 {
 		c, _ := newChecker(Options{}, hostLimits) // the zero Options are valid
 		var roads *Map
@@ -163,21 +163,17 @@ func (l *Layer) compareClosures(layer *graph.Layer, options Options) (err error)
 		return nil
 	}
 	matcher := graph.NewMatcher(g, graph.FullAccess)
-	isAway := !matcher.SelectLayer(layer.Closures)
+	matcher.SelectLayer(layer.Closures)
 	layer.Closures.VisitShapes(func(kind graph.ShapeKind, _ geo.Box) bool { return kind != graph.ShapeBarrier && err == nil },
 		func(s *graph.Shape) {
-			description := "the closure at " + s.Positions[0].String()
-			if len(s.Text) > 0 {
-				description += fmt.Sprintf(" (%q)", s.Text)
-			}
 			switch {
 			case matcher.HasSwappedAxes(s.Bounds):
 				err = fmt.Errorf("%s is far from the roads, and would be among them with its latitude and longitude swapped",
-					description)
+					describeClosure(s))
 			case s.Kind == graph.ShapePoint && s.Radius == 0 &&
 				matcher.MeasureRoadDistance(s.Positions[0], graph.AmbiguousDistance) > graph.AmbiguousDistance:
 				err = fmt.Errorf("%s is more than %d m from every road; move it onto the road, or give it a radius in metres",
-					description, graph.AmbiguousDistance)
+					describeClosure(s), graph.AmbiguousDistance)
 			case len(l.Summary.BlockedRoads) < maxBlockedRoadCount:
 				if segment, isBlocked := matcher.ProbeClosure(s); isBlocked {
 					name, _ := g.GetText(segment.Edge)
@@ -187,15 +183,12 @@ func (l *Layer) compareClosures(layer *graph.Layer, options Options) (err error)
 				}
 			}
 		})
-	if err == nil && isAway && !slices.Contains(options.Ignore, boundsKey) {
-		return fmt.Errorf("the closures are all over 10 km from the roads, which reach from %s to %s as latitude and longitude; "+
-			"check the signs and the order of the coordinates, or answer with --ignore %s", g.GetBounds().Low, g.GetBounds().High,
-			boundsKey)
-	}
 	if layer.Graph == nil && len(l.Summary.BlockedRoads) == 0 {
 		l.Notices = append(l.Notices, fmt.Sprintf("no closure touches a published road; those are within %s (west, south, east, north)", g.GetBounds()))
 	}
-	return err
+	var misplaced doubtList
+	misplaced.addMisplacedDoubts(g, layer.Closures, given)
+	return cmp.Or(err, misplaced.findQuestions(nil, graph.FullAccess, false))
 }
 
 // CompilePoint returns a layer with one closure. A radius of 0 closes the road at the position.

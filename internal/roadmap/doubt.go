@@ -47,6 +47,8 @@ const (
 	causeSize
 	causeCollection
 	causeOffRoad
+	causeOutside
+	causeKind
 )
 
 // doubtTag is a property that the check does not understand.
@@ -257,6 +259,10 @@ func (t doubtTag) describeCause() string {
 		return "this " + t.value + " is neither part of a map nor marked, so it may be an obstacle"
 	case causeOffRoad:
 		return fmt.Sprintf("this Point has no radius and is more than %d m from every road, so it blocks none", graph.MaxPointOffset)
+	case causeOutside:
+		return "it is over 10 km outside the roads, which are within " + t.value + " (west, south, east, north), so it blocks none"
+	case causeKind:
+		return property + ", and that kind of feature is unknown, so it may be an obstacle"
 	case causeHazard:
 		return property + ", and roads lead through this hazard"
 	case causeOverlap:
@@ -304,6 +310,8 @@ func (t doubtTag) describeAnswer() string {
 		return "draw it, or answer with --ignore " + pair
 	case causeOffRoad:
 		return `move it onto the road, give it "radius_m", or answer with --ignore ` + pair
+	case causeOutside:
+		return "check the signs and the order of its coordinates, or answer with --ignore " + key
 	case causeIncomplete:
 		return "export it whole, or answer with --ignore " + pair
 	case causeSize:

@@ -80,15 +80,6 @@ func classifySubject(tags source.Tags) subject {
 	return subjectAddition
 }
 
-// makeDoubtTags returns a doubt about something other than a property, unless an answer ignores it.
-func (c *checker) makeDoubtTags(key, value string, cause cause) []doubtTag {
-	if verdict := c.answers.judgeTag(source.Tag{Key: key, Value: value}); verdict == verdictIgnored ||
-		verdict == verdictDismissed {
-		return nil
-	}
-	return []doubtTag{{key, value, cause}}
-}
-
 // addShores adds the members of a relation that is an area of water. An extract may lack those that would close its rings.
 func (c *checker) addShores(f *source.Feature) {
 	kind := classifyDivider(f.Tags, true)
@@ -138,6 +129,9 @@ func (c *checker) addPoint(f *source.Feature) error {
 			kind := c.getKeyKind(tag.key)
 			isMinor := tag.cause == causeRemark || (kind == keySign || kind == keyCategory ||
 				kind == keyUnknown && f.Tags.GetValue("barrier") == "") && !describesDamage(tag.value)
+			if tag.cause == causeKind {
+				isMinor = siteKeys[tag.key]
+			}
 			if isMinor {
 				minorDoubts = append(minorDoubts, tag)
 			}
@@ -272,7 +266,7 @@ func (c *checker) addUnknownFeature(f *source.Feature, a *assessment, when condi
 	if c.answers.judgeTag(source.Tag{Key: geometryKey, Value: name}) == verdictCloses {
 		return c.addClosure(f, a.tags)
 	}
-	d := doubt{reach: reachVicinity, condition: when, tags: c.makeDoubtTags(geometryKey, name, causeUnknownFeature)}
+	d := doubt{reach: reachVicinity, condition: when, tags: c.answers.makeDoubtTags(geometryKey, name, causeUnknownFeature)}
 	if when == conditionNone && isMapDetail(f.Tags) && (f.IsPoint() || f.Tags.GetValue("created_by") == "") {
 		d.condition, d.index = conditionSmallCollection, c.getCollection(f.Location)
 		c.addDoubt(f, doubt{reach: reachVicinity, tags: a.doubts}, graph.PositionTolerance)
@@ -305,7 +299,7 @@ func (c *checker) FinishCollection(members *source.Feature) error {
 	}
 	if c.role == RoleUndeclared && (index >= 0 ||
 		isNamed && explicitCount == 0 && c.countRoads(source.Location{Document: members.Location.Document}) > 0) {
-		c.addDoubt(members, doubt{tags: c.makeDoubtTags(collectionKey, name, causeCollection)}, 0)
+		c.addDoubt(members, doubt{tags: c.answers.makeDoubtTags(collectionKey, name, causeCollection)}, 0)
 	}
 	return c.setOptions(members.Tags)
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"cepheid.example/ceres/internal/roadmap/source"
 )
@@ -33,8 +31,7 @@ var (
 	// alarmWords may also describe the past, or be part of a name.
 	alarmWords = makeSet(`flooded inundated submerged landslide landslip mudslide rockslide sinkhole washout minefield
 		landmines uxo`)
-	cautionWords  = makeSet("avoid beware caution danger dangerous max only warning")
-	obstacleWords = makeSet("broken cracked cut debris fallen gone hazard mud shut weak")
+	cautionWords = makeSet("avoid beware caution danger dangerous max only warning")
 	// collapseWords describe a site whose state may also close the road beside it.
 	collapseWords      = makeSet("collapsed destroyed rubble road bridge street")
 	restrictionPhrases = []string{
@@ -210,17 +207,18 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source
 	value, isOSM, tags := candidate.Value, candidate.IsOSM, f.Tags
 	closes, cause := false, causeNone
 	switch kind {
-	case keyReference, keyRule:
-	case keyNeutral, keyRisk, keyCondition:
+	case keyRule, keyImported:
+	case keyReference, keyNeutral, keyRisk, keyCondition, keyForeign:
 		closes = !isOSM && describesDamage(value)
-		if !isOSM && isAlarming(value) && !containsAny(candidate.Key, []string{"flood", "histor"}) {
+		if !isOSM && (isAlarming(value) && !containsAny(candidate.Key, []string{"flood", "histor"}) ||
+			kind != keyRisk && kind != keyForeign && isProse(candidate)) {
 			cause = causeText
 		} else if candidate.Key == "fclass" && !isCoveredByClass(value, tags.GetRoadClass()) {
 			cause = causeValue
 		}
 	case keyName:
 		if closes = describesDamage(value); !isOSM &&
-			(isAlarming(value) || hasWord(value, cautionWords) || candidate.Key == "name" && hasRemark(f.Name)) {
+			(isAlarming(value) || hasWord(value, cautionWords) || isProse(candidate)) {
 			cause = causeText
 		}
 	case keyNote:
@@ -256,8 +254,6 @@ func (a *assessment) assessRoadTag(candidate source.Tag, kind keyKind, f *source
 		closes, cause = isOSM, causeValue
 	case keySuspect, keyMeasure:
 		closes, cause = isOSM && resemblesClosure(candidate), causeKey
-	case keyForeign:
-		closes = !isOSM && describesDamage(value)
 	case keyUnknown:
 		closes, cause = !isOSM && !strings.Contains(candidate.Key, ".") && describesDamage(value), causeKey
 	}
@@ -285,18 +281,6 @@ func resemblesClosure(candidate source.Tag) bool {
 	return !falseValues[candidate.Value]
 }
 
-// hasRemark reports whether a name, in its original case, has the form of a remark: "Broken bridge" ends in
-// lowercase, unlike "Broken Hill Road", and so does "Rua Nova - ponte partida".
-func hasRemark(name string) bool {
-	words := splitWords(name)
-	if len(words) < 2 {
-		return false
-	}
-	initial, _ := utf8.DecodeRuneInString(words[len(words)-1])
-	return unicode.ToUpper(initial) != initial && (strings.ContainsAny(name, "([:") || strings.Contains(name, " - ") ||
-		hasWord(strings.ToLower(name), obstacleWords))
-}
-
 func isAccessOrLimit(candidate source.Tag) bool {
 	parsed, isRule := parseRule(candidate)
 	return isRule && parsed.kind != ruleOneway
@@ -309,7 +293,7 @@ func (a *assessment) assessOtherTag(candidate source.Tag, kind keyKind, about su
 	isReported := (describesDamage(value) || isAlarming(value)) && (!isSitePoint || hasWord(value, collapseWords))
 	isDoubtful, cause := false, causeValue
 	switch kind {
-	case keyReference, keyRisk, keyRule:
+	case keyImported, keyRisk, keyRule:
 	case keyFlooded, keyBlocked, keyPassable, keyDepth:
 		isDoubtful = true
 	case keyClosed:
@@ -329,9 +313,12 @@ func (a *assessment) assessOtherTag(candidate source.Tag, kind keyKind, about su
 		}
 	case keyName, keyCategory:
 		isDoubtful, cause = isReported && about != subjectSite ||
-			about == subjectAddition && f.IsPoint() && f.Tags.GetOSMID() <= 0, causeText
+			about == subjectAddition && (f.IsPoint() || kind == keyName && isProse(candidate)) && f.Tags.GetOSMID() <= 0, causeText
 	default:
 		isDoubtful, cause = isReported, causeText
+	}
+	if !isDoubtful && hasUnknownKind(candidate) && f.Tags.GetOSMID() <= 0 {
+		isDoubtful, cause = true, causeKind
 	}
 	if isDoubtful {
 		a.doubts = append(a.doubts, doubtTag{candidate.Key, value, cause})

@@ -127,7 +127,7 @@ func (c *checker) addTentativeRoad(f *source.Feature, a *assessment, way graph.W
 	case f.IsOSM:
 		return true, nil
 	case parseTurnKinds(a.tags) != [len(profiles)]turnKind{}: // ogr2ogr omits the roles of a restriction's members
-		c.addDoubt(f, doubt{reach: reachVicinity, tags: c.makeDoubtTags("type", "restriction", causeIncomplete)},
+		c.addDoubt(f, doubt{reach: reachVicinity, tags: c.answers.makeDoubtTags("type", "restriction", causeIncomplete)},
 			graph.BarrierTolerance)
 		return true, nil
 	case way.ID != 0:
@@ -145,10 +145,10 @@ func (c *checker) addWays(f *source.Feature, a *assessment, way graph.Way) (err 
 	name, note := truncateText(f.Name, maxNameSize), strings.Join(a.notes, " | ")
 	overlap := doubt{reach: reachOverlap, condition: conditionLooseWay, tags: a.doubts}
 	if way.Access != getOpenAccess(^way.Suits) && len(a.doubts) == 0 && a.marking != markingOpen {
-		overlap.access, overlap.tags = way.Access|getOpenAccess(way.Suits), c.makeDoubtTags(overlapKey, "yes", causeOverlap)
+		overlap.access, overlap.tags = way.Access|getOpenAccess(way.Suits), c.answers.makeDoubtTags(overlapKey, "yes", causeOverlap)
 	} else if c.hasClasses && way.Flags&graph.HasClass == 0 &&
 		len(a.doubts) == 0 { // it would open a footway under it to trucks
-		overlap.reach, overlap.tags = reachRoad, c.makeDoubtTags(overlapKey, "yes", causeOverlap)
+		overlap.reach, overlap.tags = reachRoad, c.answers.makeDoubtTags(overlapKey, "yes", causeOverlap)
 	}
 	for _, part := range f.Parts {
 		line := f.GetPositions(part)
@@ -210,10 +210,10 @@ func (c *checker) addRecord(f *source.Feature, a *assessment, way graph.Way) {
 	}
 	c.doubts = nil
 	if len(f.Parts) == 0 && isRestricted {
-		c.addDoubt(f, doubt{access: way.Access, tags: c.makeDoubtTags(geometryKey, "none", causeNoGeometry)}, 0)
+		c.addDoubt(f, doubt{access: way.Access, tags: c.answers.makeDoubtTags(geometryKey, "none", causeNoGeometry)}, 0)
 	} else if isRestricted {
 		c.addDoubt(f, doubt{reach: reachOverlap, condition: conditionHasClasses, access: way.Access,
-			tags: c.makeDoubtTags(overlapKey, "yes", causeOverlap)}, 0)
+			tags: c.answers.makeDoubtTags(overlapKey, "yes", causeOverlap)}, 0)
 	}
 	added.unmatched, c.doubts = c.doubts, nil
 	if !isRestricted {

@@ -21,6 +21,8 @@ const (
 	keySuspect
 	keyMeasure
 
+	// keyImported belongs to an import of OpenStreetMap or to an export tool, so no crew writes into it.
+	keyImported
 	// keyReference holds an identifier or the name of something else, and keyNeutral another fact that restricts nothing.
 	keyReference
 	keyNeutral
@@ -75,10 +77,10 @@ var (
 	conditionKeys = makeSet(`abandoned barrier bridge construction demolished destroyed disused dry_weather_only ford
 		highway ice_road locked opening_hours proposed razed removed route ruined ruins seasonal tidal winter_road`)
 	// referenceKeys are the first parts of keys whose values are identifiers and the names of other things.
-	referenceKeys = makeSet(`addr alt_name attribution bridge_name check_date cladr created_by destination exit_to gnis
-		ibge import int_name int_ref is_in loc_name massgis nat_name nat_ref ncn_ref nhd odbl official_name old_name old_ref
-		old_ref_legislative operator osm rcn_ref reg_name reg_ref short_name sorting_name source tiger tmc user website
-		wikidata wikimedia wikimedia_commons wikipedia`)
+	referenceKeys = makeSet(`addr alt_name attribution bridge_name check_date created_by destination exit_to import int_name
+		int_ref is_in loc_name nat_name nat_ref ncn_ref official_name old_name old_ref old_ref_legislative operator osm rcn_ref
+		reg_name reg_ref short_name sorting_name source user website`)
+	importedKeys = makeSet("cladr gnis ibge massgis nhd odbl tiger tmc wikidata wikimedia wikimedia_commons wikipedia")
 	// unrelatedKeys are the first parts of keys that restrict no profile, whatever note or condition follows.
 	unrelatedKeys = makeSet(`busway change class cycleway fee footway lanes lit maxspeed mtb overtaking parking piste
 		placement railway ramp shoulder sidewalk toll turn wheelchair whitewater zone`)
@@ -166,7 +168,9 @@ func classifyKey(key string) keyKind {
 	switch {
 	case prefix == "name" && suffix != "" && !noteKeys[lastWord], referenceKeys[prefix] && strings.HasSuffix(prefix, "_name"):
 		return keyName
-	case key[0] == '@' && !isMember, referenceKeys[prefix], prefix == "ref" && suffix != "":
+	case key[0] == '@' && !isMember, importedKeys[prefix]:
+		return keyImported
+	case referenceKeys[prefix], prefix == "ref" && suffix != "":
 		return keyReference
 	case suffix != "" && (unrelatedKeys[prefix] || unrelatedQualifiers[prefix] && !noteKeys[prefix]):
 		return keyReference
@@ -243,6 +247,40 @@ var (
 	// plainKeys are the keys of a line that was drawn by hand rather than exported.
 	plainKeys = makeSet("id fid oneway fill fill-opacity stroke stroke-width stroke-opacity")
 )
+
+// knownKinds has, for each key whose value can name an obstacle, the values that restrict no road by themselves.
+// The other keys of featureKeys and siteKeys name a site or a facility, whatever their value.
+var knownKinds = map[string]map[string]bool{
+	"amenity": makeSet(`arts_centre atm bank bar bench bicycle_parking bicycle_rental bus_station cafe car_sharing car_wash charging_station
+		childcare clinic clock college community_centre dentist doctors drinking_water fast_food ferry_terminal fire_station
+		fountain fuel grave_yard hospital kindergarten library marketplace nursing_home parking parking_entrance parking_space
+		pharmacy place_of_worship police post_box post_office pub public_building recycling refugee_site restaurant school
+		shelter social_facility taxi telephone theatre toilets townhall university vending_machine waste_basket waste_disposal
+		water_point`),
+	"emergency":  makeSet("ambulance_station assembly_point defibrillator fire_hydrant landing_site official phone siren water_tank yes"),
+	"geological": nil,
+	"landuse": makeSet(`allotments basin brownfield cemetery commercial conservation construction farm farmland farmyard forest
+		garages grass greenfield greenhouse_horticulture industrial landfill meadow military orchard plant_nursery quarry
+		railway recreation_ground religious reservoir residential retail village_green vineyard`),
+	"man_made": makeSet(`antenna beacon bridge chimney crane cutline dyke embankment flagpole gasometer lighthouse mast
+		monitoring_station pier pipeline pumping_station quay reservoir_covered silo storage_tank street_cabinet surveillance
+		survey_point tower utility_pole wastewater_plant water_tap water_tower water_well water_works windmill works`),
+	"military": makeSet("airfield barracks base bunker office"),
+	"natural": makeSet(`bare_rock bay beach cave_entrance cliff coastline fell grass grassland heath peak ridge rock saddle sand scree
+		scrub spring stone tree tree_row valley water waterfall wetland wood`),
+	"power": makeSet(`cable catenary_mast generator line minor_line plant pole portal station sub_station substation switch tower
+		transformer`),
+	"railway": makeSet(`abandoned buffer_stop construction crossing dismantled disused halt level_crossing light_rail milestone
+		miniature monorail narrow_gauge platform preserved proposed rail railway_crossing razed signal station stop subway
+		subway_entrance switch tram tram_crossing tram_level_crossing tram_stop turntable`),
+	"waterway": makeSet("canal dam ditch dock drain lock lock_gate mooring river riverbank stream wadi waterfall weir"),
+}
+
+// hasUnknownKind reports whether a tag says what a feature is with a value that neither knownKinds nor findHazard has.
+func hasUnknownKind(candidate source.Tag) bool {
+	kinds, isOpenEnded := knownKinds[candidate.Key]
+	return isOpenEnded && !falseValues[candidate.Value] && !areAllIn(candidate.Value, kinds) && !blockingHazards[candidate.Value]
+}
 
 // hasKeyIn reports whether the first part of a key such as "building:part" is in keys.
 //

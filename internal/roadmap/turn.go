@@ -120,7 +120,7 @@ func (c *checker) addRestriction(f *source.Feature, kinds [len(profiles)]turnKin
 		c.restrictWay(from, &members)
 	}
 	if len(members.from) == 0 && hasRole["from"] && c.countRoads(f.Location) == 0 { // a clipped extract has roads beside it
-		c.addDoubt(f, doubt{tags: c.makeDoubtTags("type", "restriction", causeIncomplete)}, 0)
+		c.addDoubt(f, doubt{tags: c.answers.makeDoubtTags("type", "restriction", causeIncomplete)}, 0)
 	}
 }
 

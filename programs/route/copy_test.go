@@ -156,15 +156,11 @@ func TestValidMapIsNotRefused(t *testing.T) {
 
 // The same bytes could be the name of a ward or of a road, a mapper's remark,
 // or a tag of an OpenStreetMap export without IDs.
-func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T) {
-	area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,"name":"Hakuna njia"`)
+// journal/unlisted-warnings.md shows that no rule can tell these from ordinary maps.
+func TestKnownBugWarningInTheFormOfANameOrInAnOpenStreetMapNoteIsNotUnderstood(t *testing.T) {
 	for _, input := range [][]byte{
-		encodeLayers("truck", `"highway":"primary"`, area),
-		encodeLayers("truck", `"highway":"primary","name":"Main Road daraja limevunjika"`),
+		encodeLayers("truck", `"highway":"primary","name":"Daraja Limevunjika"`),
 		append(encodeOSM(`<tag k="note" v="daraja limevunjika"/>`, "", ""), encodeRequest(west, east)...),
-		encodeRequest(west, east, detourRoad,
-			encodeFeature("LineString", encodePoints(west, east), `"highway":"primary","operator":"flooded"`)),
-		encodeRequest(west, east, detourRoad, directRoad, encodeFeature("Point", "[0.002,0]", `"military":"checkpoint"`)),
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, input); result.ExitCode == 0 {
@@ -174,16 +170,4 @@ func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T
 		}
 		knownbug.Expect(t, violation)
 	}
-}
-
-// The latitude has lost its sign. The same bytes are a correct layer of a larger area than the map.
-func TestKnownBugClosureOutsideTheMapOfAJobBlocksNothing(t *testing.T) {
-	start, end := west, east
-	start[1], end[1] = -19.6, -19.6
-	road := encodeFeature("LineString", encodePoints(start, end), `"highway":"primary"`)
-	var violation error
-	if result := guesttest.RunJob(t, encodeRequest(start, end, road, encodeFlood("Point", "[0.002,19.6]"))); result.ExitCode == 0 {
-		violation = fmt.Errorf("the route is %s; expected a question", result.Output)
-	}
-	knownbug.Expect(t, violation)
 }

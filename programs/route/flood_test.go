@@ -190,7 +190,29 @@ func TestPointThatIsFarFromEveryRoadIsAskedAbout(t *testing.T) {
 	if result := guesttest.RunJob(t, input, "--ignore=geometry=offroad"); result.ExitCode != 0 {
 		t.Errorf("with the answer, the exit code is %d: %s", result.ExitCode, result.Stderr)
 	}
-	expectSteps(t, "point 11 km aside", encodeWithPoint("[0.001,-0.1]"), directSteps)
+	guesttest.ExpectFailure(t, encodeWithPoint("[0.001,-0.1]"), 1, "more than 250 m from every road")
+}
+
+func TestClosureOutsideTheMapIsAskedAbout(t *testing.T) {
+	start, end := point{34.7, -19.6}, point{34.704, -19.6}
+	road := encodeFeature("LineString", encodePoints(start, end), `"highway":"primary"`)
+	encodeArea := func(longitude, latitude float64) string {
+		return encodeFlood("Polygon", "["+encodeBox(longitude-0.001, latitude-0.001, longitude+0.001, latitude+0.001)+"]")
+	}
+	near, distant := encodeArea(34.702, -19.61), encodeArea(35.5, -18)
+	for _, closures := range [][]string{
+		{distant}, {near, encodeArea(34.702, 19.6)}, {near, encodeArea(-34.702, -19.6)}, {near, encodeArea(19.6, 34.702)},
+		{near, encodeFlood("LineString", "[[34.701,19.6],[34.703,19.6]]")},
+		{near, encodeFeature("Point", "[34.702,-18.6]", `"flooded":true,"radius_m":100`)},
+	} {
+		input := encodeRequest(start, end, append(closures, road)...)
+		expectQuestion(t, input, "bbox")
+		if result := guesttest.RunJob(t, input, "--ignore=bbox"); result.ExitCode != 0 {
+			t.Errorf("with the answer, the exit code is %d: %s", result.ExitCode, result.Stderr)
+		}
+	}
+	guesttest.ExpectFailure(t, encodeRequest(start, end, road, encodeFlood("Point", "[34.702,19.6]")), 1, "the closure at 19.6,34.702")
+	guesttest.RequireOutput(t, encodeRequest(start, end, road, near, distant))
 }
 
 func TestFloodWithTheKeysOfAMapIsNotCrossed(t *testing.T) {

@@ -14,7 +14,8 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 		`"name":"Bridge washed out"`, `"name":"Road closed"`, `"hazard":"landslide"`, `"name":"Daraja limevunjika"`, `"marker-color":"#f00"`,
 		`"natural":"landslide"`, `"barrier":"debris"`, `"maxweight":3`, `"flooded":false,"name":"Landslide"`, `"route":"EN6","place":"Buzi"`,
 		`"@id":"node/-1","name":"?"`, `"@id":"node/1","man_made":"bridge","note":"collapsed"`, `"amenity":"school","note":"road closed here"`,
-		`"building":"collapsed"`, `"building":"yes","damage":"destroyed"`,
+		`"building":"collapsed"`, `"building":"yes","damage":"destroyed"`, `"military":"checkpoint"`, `"natural":"fallen_tree"`,
+		`"power":"mstari chini"`, `"man_made":"trench"`,
 	} {
 		for geometryType, coordinates := range map[string]string{"Point": "[0.002,0.0001]", "LineString": "[[0.001,-0.001],[0.001,0.001]]"} {
 			t.Run(geometryType+properties, func(t *testing.T) {
@@ -30,6 +31,8 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 	for _, marker := range []string{
 		encodeFeature("Point", "[0.002,0]", ""),
 		encodeFeature("Point", "[0.002,0]", `"highway":"roadworks"`),
+		encodeFeature("Point", "[0.002,0]", `"amenity":"checkpoint"`),
+		encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"landuse":"matope"`),
 		encodeFeature("Point", "[0.002,0]", `"barrier":"checkpoint","name":"Armed group"`),
 		encodeFeature("Point", "[0.002,0]", `"man_made":"bridge","state":"cracked"`),
 		encodeFeature("Point", "[0.002,0]", `"highway":"crossing","note":"mbaya"`),
@@ -57,7 +60,7 @@ func TestMarkersInExportWithoutIDs(t *testing.T) {
 	node, label := []string{encodeFeature("Point", "[0.002,0]", `"fixme":"continue"`)}, []string{encodeFeature("Point", "[0.002,0]", `"name":"?"`)}
 	expectSteps(t, "node of the export", encodeRequest(west, east, slices.Concat(node, roads)...), directSteps)
 	expectQuestion(t, encodeRequest(west, east, slices.Concat(label, roads)...), "")
-	for _, properties := range []string{`"name":"?","source":"crew 3"`, `"hali":"mbaya"`} {
+	for _, properties := range []string{`"name":"?","source":"crew 3"`, `"hali":"mbaya"`, `"military":"checkpoint"`} {
 		expectQuestion(t, encodeRequest(west, east, append([]string{encodeFeature("Point", "[0.002,0]", properties)}, roads...)...), "")
 	}
 	expectQuestion(t, encodeRequest(west, east, slices.Concat(roads[:1], label, roads[1:])...), "")
@@ -117,7 +120,7 @@ func TestDryMarkerIsRefused(t *testing.T) {
 		expectQuestion(t, encodePoint(properties), "")
 		expectSteps(t, properties, encodePoint(properties+`,"blocked":false`), directSteps)
 	}
-	for _, properties := range []string{`"name":"No-go zone"`, `"access":"no"`, `"remarks":"hakuna njia"`, `"observation":"hakuna njia"`, `"reports":[{"passable":false}]`} {
+	for _, properties := range []string{`"name":"No-go zone"`, `"name":"Hakuna njia"`, `"access":"no"`, `"remarks":"hakuna njia"`, `"observation":"hakuna njia"`, `"reports":[{"passable":false}]`} {
 		expectQuestion(t, encodeArea(properties), "")
 		expectSteps(t, properties, encodeArea(properties+`,"blocked":false`), directSteps)
 	}

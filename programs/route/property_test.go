@@ -66,6 +66,7 @@ func TestWarningsInNames(t *testing.T) {
 	for _, name := range []string{
 		"Main Road (daraja limevunjika)", "Rua Nova - ponte partida", "Broken bridge", "Ring Road [deep mud]",
 		"N6: max 3t", "Danger! River Road", "River Road, motorbikes only", "Landslide at km 4", "No trucks",
+		"Main Road daraja limevunjika", "Hakuna njia", "ponte partida perto de Buzi", "Rua 5, ta mal", "Мост смыло",
 	} {
 		for _, roadCount := range []int{0, exportRoadCount} {
 			guesttest.ExpectFailure(t, encodeAnnotatedMap(fmt.Sprintf(`"name":%q`, name), roadCount, `"name":"A (bb)"`), 1, `the property "name"`)
@@ -73,9 +74,24 @@ func TestWarningsInNames(t *testing.T) {
 	}
 	for _, name := range []string{
 		"Broken Hill Road", "Rue Saint Maxime", "Ring Road North (N6)", "Beira - Dondo Road", "Old Road to Buzi", "Hoher Markt; Ringstraße", "Avenida 25 de Setembro", "Road 7",
+		"Тверская улица", "Quai Albert 1er", "north detour", "Carrer dels Veedors", "Route d'Arlon",
 	} {
 		expectSteps(t, name, encodeAnnotatedMap(fmt.Sprintf(`"name":%q`, name), 0, ""), directSteps)
 	}
+}
+
+func TestWarningUnderAHarmlessKeyIsAskedAbout(t *testing.T) {
+	for _, key := range []string{"operator", "addr:street", "destination", "ref", "lit", "name:sw", "sidewalk:left"} {
+		expectAvoided(t, encodeAnnotatedMap(fmt.Sprintf(`%q:"Road Closed"`, key), 0, ""))
+		for _, value := range []string{"flooded", "daraja limevunjika"} {
+			expectQuestion(t, encodeAnnotatedMap(fmt.Sprintf("%q:%q", key, value), 0, ""), key)
+		}
+		expectSteps(t, key, encodeAnnotatedMap(fmt.Sprintf(`%q:"Administração Nacional de Estradas"`, key), 0, ""), directSteps)
+	}
+	expectSteps(t, "source", encodeAnnotatedMap(`"source":"aerial imagery"`, 0, ""), directSteps)
+	// An editor has changed the way, and it precedes its nodes.
+	expectQuestion(t, append([]byte(`<osm><way id="1" action="modify"><nd ref="1"/><nd ref="2"/><tag k="highway" v="primary"/>
+		<tag k="name" v="Hakuna njia"/></way><node id="1" lon="0" lat="0"/><node id="2" lon="0.004" lat="0"/></osm>`), encodeRequest(west, east)...), "name")
 }
 
 func TestWarningUnderAReferenceKeyIsRefused(t *testing.T) {

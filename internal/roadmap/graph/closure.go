@@ -23,6 +23,9 @@ const (
 	MaxPointOffset = 250
 )
 
+// NearMargin is how far outside the bounds of the roads a closure is still on their map: 11 km of latitude.
+const NearMargin = geo.UnitsPerDegree / 10
+
 const circleEdgeCount = 16
 
 // SegmentMask has a bit for each segment of an edge.
@@ -128,8 +131,8 @@ func (m *Matcher) ProbeVicinity(s *Shape, distance float64) (Segment, bool) {
 // SelectLayer prepares HasSwappedAxes for the closures of one layer, and reports whether any is near the roads.
 // Where latitude and longitude are similar, as in Nigeria, a country's floods include the mirror image of a district.
 func (m *Matcher) SelectLayer(closures Shapes) (isNear bool) {
-	const nearMargin, farMargin = geo.UnitsPerDegree / 10, 10 * geo.UnitsPerDegree
-	m.nearRoads = m.graph.GetBounds().Widen(nearMargin)
+	const farMargin = 10 * geo.UnitsPerDegree
+	m.nearRoads = m.graph.GetBounds().Widen(NearMargin)
 	closures.VisitShapes(func(_ ShapeKind, box geo.Box) bool {
 		isNear = isNear || m.nearRoads.Overlaps(box)
 		return false

@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"encoding/binary"
+	"strings"
 
 	"cepheid.example/ceres/internal/roadmap/geo"
 )
@@ -47,7 +49,7 @@ func appendHeader(data []byte, f *Feature) []byte {
 		uint64(f.Location.Index))
 	data = binary.AppendUvarint(geo.AppendBytes(data, f.Name), uint64(len(f.Tags)))
 	for _, tag := range f.Tags {
-		data = geo.AppendBytes(geo.AppendBytes(data, tag.Key), tag.Value)
+		data = geo.AppendBytes(geo.AppendBytes(data, tag.Key), cmp.Or(tag.OriginalValue, tag.Value))
 	}
 	return data
 }
@@ -57,6 +59,7 @@ func readHeader(d *geo.Decoder, f *Feature) {
 	f.Reset(Location{int(d.ReadUint()), int(d.ReadUint())})
 	f.IsOSM, f.Name = isOSM, string(d.ReadBytes())
 	for range d.ReadCount() {
-		f.Tags = append(f.Tags, Tag{string(d.ReadBytes()), string(d.ReadBytes()), isOSM})
+		key, value := string(d.ReadBytes()), string(d.ReadBytes())
+		f.Tags = append(f.Tags, Tag{key, strings.ToLower(value), value, isOSM})
 	}
 }

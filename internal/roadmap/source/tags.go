@@ -13,6 +13,8 @@ const maxTagCount = 10_000
 // Tag is a property or an OpenStreetMap tag, in lowercase. Its value is not empty.
 type Tag struct {
 	Key, Value string
+	// OriginalValue is Value in its original case, or "" in a tag that a reader has added.
+	OriginalValue string
 	// IsOSM is set if the tag is from the OpenStreetMap database, so that its key has OpenStreetMap's meaning.
 	IsOSM bool
 }
@@ -33,7 +35,7 @@ func (f *Feature) AddTag(key, value string) error {
 	case key == "name" || key == "ref" && !f.hasName:
 		f.Name, f.hasName = value, key == "name"
 	}
-	f.Tags = append(f.Tags, Tag{Key: key, Value: strings.ToLower(value)})
+	f.Tags = append(f.Tags, Tag{Key: key, Value: strings.ToLower(value), OriginalValue: value})
 	return nil
 }
 
