@@ -37,7 +37,7 @@ A required `--replaces` would have broken `publish floods` for the one crew that
 
 `ceres-sim run names`: field links and churn, 200 names, a publication and ten lookups each second. [performance.md](../docs/performance.md#names) has the table. At 100 and 1,000 devices the jobs' p99 did not move (179 to 183 ms, 140 to 138 ms), because churn changes the view every second anyway. At 12 devices it doubled, from 123 to 253 ms: that mesh had no view change in the first 30 s and 28 in the second, and a sealed epoch delays a job by a round trip. A publication a second is far above any real rate, so that was accepted.
 
-**The aim of one round trip per lookup is refuted above 16 members.** A barrier there runs through the leader and two levels of relays: 55 ms at 12 devices, 177 ms at 100 and 187 ms at 1,000. A poll would take two round trips, but it tolerates one unseen successor view, which may hold the publication, and it rests on a sample. Asking a small group alone takes one, and lets a minority answer. Leases need clocks. The barrier stayed, and the lookups of one request now share one.
+**The aim of one round trip per lookup first seemed refuted above 16 members.** [lookup-by-poll.md](lookup-by-poll.md) reaches it. A barrier there runs through the leader and two levels of relays: 55 ms at 12 devices, 177 ms at 100 and 187 ms at 1,000. A poll would take two round trips, but it tolerates one unseen successor view, which may hold the publication, and it rests on a sample. Asking a small group alone takes one, and lets a minority answer. Leases need clocks. The barrier stayed, and the lookups of one request now share one.
 
 Real nodes on emulated field links, medians in ms. The 5-node figures are the worst of three alternating runs, on a machine with a load of about 30; the 24-node ones are single runs.
 
@@ -55,6 +55,15 @@ The old logs are read in one place, by a pure function that gives the answers of
 
 Stopping all lookups until every shard answers would be simplest. But devices upgrade days apart, so blocked shards are normal then, and routes would stop. A name is converted once its next two indexes are in readable shards, or five after a recovery. A version beyond a longer gap needs five entries and all their records to be lost, which is a mesh restored to an old state; the conversion is repeated when its shard returns.
 
-One window remains. A device that has never had a majority since its upgrade holds its versions only as jobs, which are merged after its admission.
+One window remained. A device that has never had a majority since its upgrade holds its versions only as jobs, which are merged after its admission, and were converted up to 16 s later.
+
+| Option | Verdict |
+| --- | --- |
+| Convert the device's own records before it joins | It holds only some shards of each log, and the core cannot call the application. |
+| Each process converts again after every merge that it has heard of | It misses a version that the merge has superseded, which only the returning device can read. |
+| Keep announcing the merge until the device has converted | The conversion needs a listing and a write, which that announcement stops. |
+| A mark in the table that the device brings (N3) | Chosen. The mark precedes the admission by construction. Lookups wait while a present member has one, and the device removes it after its conversion. If it stops first, each process converts once for that mark. |
+
+A device that stays in the history brings no mark. It has later versions than the mesh only after a recovery has trusted older disks, and then converts them as before.
 
 The estimate was that this deletes 800 of the package's 1,395 lines. It deleted 855 lines in six files, and the page's download of every file to guess whether it is a map. But the package did not shrink: the conversion is about 460 lines until it can be dropped, and the comparison, the roles and the guests' rights are new.

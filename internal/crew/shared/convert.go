@@ -3,6 +3,7 @@ package shared
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,6 +27,7 @@ import (
 
 // A mesh from an earlier release lacks model.CatalogStartKey. Its leader, or the first lookup, lists the old logs, merges
 // their latest versions into the catalog, and writes that key. A device that later brings old records repeats the merge.
+// It has a mark under model.CatalogUnconvertedKey from before its admission until then, and lookups wait while it is a member.
 const (
 	// convertedValue is the value of model.CatalogStartKey in such a mesh.
 	convertedValue = "converted"
@@ -87,11 +89,49 @@ func hasRecovered(policy *model.Policy) bool {
 }
 
 // formatHistoryKey returns a text that changes whenever a device may have returned old records, or "" if none can have.
-func formatHistoryKey(policy *model.Policy) string {
-	if len(policy.Forks) == 0 && !hasRecovered(policy) {
+func formatHistoryKey(policy *model.Policy, catalog model.Catalog) string {
+	marks := listMarks(catalog)
+	if len(policy.Forks) == 0 && !hasRecovered(policy) && len(marks) == 0 {
 		return ""
 	}
-	return fmt.Sprint(policy.AbandonedBefore, policy.GetVerificationEpoch(), len(policy.Forks))
+	return fmt.Sprint(policy.AbandonedBefore, policy.GetVerificationEpoch(), len(policy.Forks), marks)
+}
+
+// listMarks returns the keys of the devices that have not yet converted the records of the history that they have left.
+func listMarks(catalog model.Catalog) (keys []model.KeyFingerprint) {
+	for _, version := range catalog.FindEntry(model.CatalogUnconvertedKey).ListVersions() {
+		if version.Value != convertedValue {
+			keys = append(keys, model.KeyFingerprint(version.ID))
+		}
+	}
+	return keys
+}
+
+// checkMarks returns an error while a present member has a mark. It alone can read the records that the merge has superseded.
+func (s *Service) checkMarks(ctx context.Context, catalog model.Catalog) error {
+	marks := listMarks(catalog)
+	if len(marks) == 0 {
+		return nil
+	}
+	view, err := s.device.ReadView(ctx)
+	if slices.ContainsFunc(view.Members, func(member *model.Member) bool {
+		return !member.IsAbsent() && slices.Contains(marks, member.Device.GetKeyFingerprint())
+	}) {
+		return &event.UnavailableError{Answer: model.Answer{Cause: model.CauseMerging}}
+	}
+	return err
+}
+
+// removeMark replaces the mark of key, and what is left of the removed ones.
+func (s *Service) removeMark(ctx context.Context, key model.KeyFingerprint) error {
+	write := model.CatalogWrite{Key: model.CatalogUnconvertedKey, ID: HashTexts(rand.Text()), Value: convertedValue, IsConcurrent: true}
+	for _, version := range s.device.GetCatalog().FindEntry(write.Key).ListVersions() {
+		if version.ID == uint64(key) || version.Value == convertedValue {
+			write.Parents = append(write.Parents, version.ID)
+		}
+	}
+	_, err := s.UpdateCatalog(ctx, model.CatalogChange{Writes: []model.CatalogWrite{write}})
+	return err
 }
 
 // completeTable returns the table of catalog, which a barrier has just returned, after any conversion that it needs.
@@ -101,7 +141,10 @@ func (s *Service) completeTable(ctx context.Context, catalog model.Catalog) (Tab
 	if !isFromEarlierRelease(catalog) {
 		return table, nil
 	}
-	historyKey := formatHistoryKey(new(s.device.GetView().Policy))
+	if err := s.checkMarks(ctx, catalog); err != nil {
+		return Table{}, err
+	}
+	historyKey := formatHistoryKey(new(s.device.GetView().Policy), catalog)
 	if _, isChecked := s.conversion.checkedHistories.Load(historyKey); isConverted && (isChecked || historyKey == "") {
 		return table, nil
 	}
@@ -154,13 +197,19 @@ func (s *Service) RunConversions(ctx context.Context) {
 		isDue = isDue || status.HasDisputes || status.Superseded.Count != supersededCount
 		supersededCount = status.Superseded.Count
 		needsStart := status.IsLeader && catalog.FindEntry(model.CatalogStartKey) == nil
-		if !isDue && !needsStart || !status.HasMajority || !isFromEarlierRelease(catalog) {
+		key := status.Device.GetKeyFingerprint()
+		hasMark := slices.Contains(listMarks(catalog), key)
+		if !isDue && !needsStart && !hasMark || !status.HasMajority || !isFromEarlierRelease(catalog) {
 			interval = conversionCheckInterval
 			continue
 		}
 		listing, err := s.convertNames(ctx)
 		isDue = isDue && (err != nil || len(listing.failures) > 0 || status.HasDisputes)
 		interval = min(2*interval, maxConversionInterval)
+		// A listing succeeds only after the merge, and reports the shards in which this device still has a name's records.
+		if hasMark && (err != nil || listing.checkName("") != nil || s.removeMark(ctx, key) != nil) {
+			interval = conversionCheckInterval // Every lookup waits for the next attempt.
+		}
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 	"cepheid.example/ceres/internal/crew/shared/sharedtest"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // makeLog appends to log what an earlier release wrote for contents. A generation below 0 stands for the release without parents.
@@ -220,17 +219,30 @@ func TestLookupFindsLateRecordsWhoseDeviceHasStopped(t *testing.T) {
 	})
 }
 
-func TestKnownBugLookupPrecedesTheOldRecordsOfAReturningDevice(t *testing.T) {
-	common := makeLog(nil, 0, "common")
-	mesh := upgradeMesh(t, forkedPolicy, makeLog(common, 0, "a"))
-	s := newService(mesh)
-	requireContent(t, "a", s, s)
-	storeLog(t, mesh, makeLog(common, 0, "b")...)
-	var violation error
-	if files, err := s.FindFiles(t.Context(), testName); err == nil {
-		violation = fmt.Errorf("a lookup before the next check of RunConversions returns version %d; expected a conflict", files[0].Version)
+func TestLookupFollowsTheOldRecordsOfAReturningDevice(t *testing.T) {
+	for _, stopsBeforeConversion := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			common := makeLog(nil, 0, "common")
+			mesh := upgradeMesh(t, forkedPolicy, makeLog(common, 0, "a"))
+			s, device := newService(mesh), mesh.NewDevice()
+			requireContent(t, "a", s, s)
+			_, err := s.UpdateCatalog(t.Context(), model.CatalogChange{Entries: model.Catalog(nil).MarkIfUnconverted(device.ID)})
+			requireNoError(t, err)
+			mesh.Members.Store(&[]*model.Member{{Peer: model.Peer{Device: device.ID}}})
+			storeLog(t, mesh, makeLog(common, 0, "b")...)
+			_, err = s.FindFiles(t.Context(), testName)
+			if unavailable, _ := errors.AsType[*event.UnavailableError](err); unavailable == nil || unavailable.Answer.Cause != model.CauseMerging {
+				t.Fatalf("a lookup before the device's conversion returned %v; expected an unfinished merge", err)
+			}
+			if stopsBeforeConversion {
+				mesh.Members.Store(nil)
+			} else {
+				go NewService(device).RunConversions(t.Context())
+				time.Sleep(2 * conversionCheckInterval)
+			}
+			requireConflict(t, s, "a", "b")
+		})
 	}
-	knownbug.Expect(t, violation)
 }
 
 func TestBlockedShardStopsOnlyTheNamesThatItMayHaveChanged(t *testing.T) {

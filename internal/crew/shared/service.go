@@ -34,6 +34,7 @@ type Device interface {
 	GetCatalog() model.Catalog
 	MakeOrigin(fileName string) model.Origin
 	GetView() node.View
+	ReadView(ctx context.Context) (node.View, error)
 	GetStatus() node.Status
 }
 

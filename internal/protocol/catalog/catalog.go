@@ -9,6 +9,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/presence"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -32,6 +33,7 @@ type Catalog struct {
 	env        *machine.Env
 	ledger     *ledger.Ledger
 	barrier    *barrier.Client
+	presence   *presence.Presence
 	leadership Leadership
 
 	requests []*request // oldest first
@@ -52,13 +54,15 @@ type request struct {
 	barrierEpoch   model.Epoch
 	// appliedCount is the number of writes that had taken effect when the barrier was requested.
 	appliedCount int
+	// isPolling is set while a read waits only for its poll.
+	isPolling, isFinished bool
 
 	sendTimer, timeoutTimer machine.Timer
 }
 
 // New loads the catalog of any history that the device has left.
-func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, leadership Leadership) *Catalog {
-	return &Catalog{env: env, ledger: store, barrier: barriers, leadership: leadership, unmerged: store.GetUnmergedCatalog()}
+func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, polls *presence.Presence, leadership Leadership) *Catalog {
+	return &Catalog{env: env, ledger: store, barrier: barriers, presence: polls, leadership: leadership, unmerged: store.GetUnmergedCatalog()}
 }
 
 // Update calls done once, with the latest catalog or with the reason why there is none. The caller tells from
@@ -71,7 +75,28 @@ func (c *Catalog) Update(change model.CatalogChange, done func(model.Catalog, mo
 	added := &request{change: change, done: done}
 	c.requests = append(c.requests, added)
 	c.startTimeout(added)
-	c.advanceRequest(added)
+	if change.CountItems() > 0 || mutation.IsRemoved(mutation.CatalogReadNeedsBarrier) || !c.startPoll(added) {
+		c.advanceRequest(added)
+	}
+}
+
+// startPoll reports whether a poll serves r, a read. A barrier follows if the poll is late, or shows a change of the catalog.
+func (c *Catalog) startPoll(r *request) bool {
+	requestBarrier := func() {
+		r.isPolling = false
+		c.advanceRequest(r)
+	}
+	r.isPolling = c.presence.PollCatalog(func(isCurrent bool) {
+		if isCurrent && !r.isFinished {
+			c.finishRequest(r, c.findFailure())
+		} else if !r.isFinished {
+			requestBarrier()
+		}
+	})
+	if r.isPolling {
+		c.env.StartTimer(&r.sendTimer, c.env.RoundTrip.GetTimeout()+c.env.Tuning.PollInterval, requestBarrier)
+	}
+	return r.isPolling
 }
 
 // findFailure returns why the installed view may lack a confirmed version, or CauseNone (N2).
@@ -97,7 +122,7 @@ func (c *Catalog) countAppliedWrites(r *request) (count int) {
 }
 
 func (c *Catalog) advanceRequest(r *request) {
-	if r.pendingBarrier != nil && (r.barrierEpoch == 0 || r.barrierEpoch > c.env.View.Epoch) {
+	if r.isPolling || r.pendingBarrier != nil && (r.barrierEpoch == 0 || r.barrierEpoch > c.env.View.Epoch) {
 		return
 	}
 	remaining, appliedCount := c.env.View.Catalog.FilterChange(r.change), c.countAppliedWrites(r)
@@ -134,6 +159,7 @@ func (c *Catalog) sendItems(r *request, remaining model.CatalogChange) {
 }
 
 func (c *Catalog) finishRequest(r *request, cause model.Cause) {
+	r.isFinished = true
 	r.pendingBarrier.Cancel()
 	r.sendTimer.Stop()
 	r.timeoutTimer.Stop()

@@ -6,7 +6,7 @@
 //	Catalog.Update -> CatalogRequest -> the leader's queue -> ComposeChange -> the next view
 //	               -> OnViewInstalled -> barrier -> done(catalog)
 //
-// A read is an update without items, so it is one barrier. After a lost fork, the device's requests to join
+// A read is an update without items. It is one poll by the device itself, or else one barrier. After a lost fork, the device's requests to join
 // carry its former catalog in place of a request for admission, until a view has merged it.
 //
 // # States
@@ -16,8 +16,9 @@
 //
 // # Invariants
 //
-//   - An answer has the catalog of a view that is no earlier than a barrier which began after the request.
-//   - That barrier began after this device had installed the request's writes, so most of the field has them on disk.
+//   - An answer has the catalog of a view that is no earlier than a barrier which began after the request,
+//     or than a poll whose members knew of no later catalog.
+//   - The barrier of a write began after this device had installed the request's writes, so most of the field has them on disk.
 //   - A device that has left a history becomes a member only of a view that has seen all versions of that history's catalog.
 //   - Nothing but that catalog is durable here. A new leader's queue fills from retransmissions.
 //

@@ -292,7 +292,7 @@ func (f *Guard) loseFork(fork *model.LostFork) {
 		fork.Addresses = append(fork.Addresses, members[index].Address)
 	}
 	f.storeFormerDevice(fork)
-	f.ledger.KeepUnmergedCatalog(f.env.View.Catalog)
+	f.ledger.KeepUnmergedCatalog(f.env.View.Catalog.MarkIfUnconverted(f.env.Self.Device))
 	f.ledger.PutLostFork(fork)
 	f.env.Fence()
 	f.env.Emit(f.env.Host.OnHistoryLost)

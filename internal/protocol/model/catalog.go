@@ -24,6 +24,10 @@ const (
 // CatalogStartKey is in the first view of a mesh. The views of a mesh that is older than the catalog lack it until it is written.
 const CatalogStartKey = "/"
 
+// CatalogUnconvertedKey has a version for each device that has left a history without CatalogStartKey, and so may bring
+// names that are stored only as jobs. Its ID is the device's KeyFingerprint. The application removes it.
+const CatalogUnconvertedKey = "/unconverted"
+
 // CatalogStamp says where a version was written: in the view of Epoch on the branch with that hash (V7).
 // A history that has the view has all earlier ones of the branch, so one stamp stands for all their writes.
 type CatalogStamp struct {
@@ -165,6 +169,16 @@ func (c Catalog) ApplyChange(change CatalogChange, stamp CatalogStamp) Catalog {
 		next[index] = entry.trimHistory(max(2, min(MaxReplacedIDs, maxTotalReplacedIDs/len(next))))
 	}
 	return next
+}
+
+// MarkIfUnconverted returns c, with the version of CatalogUnconvertedKey for device if c lacks CatalogStartKey.
+func (c Catalog) MarkIfUnconverted(device DeviceID) Catalog {
+	if c.FindEntry(CatalogStartKey) != nil {
+		return c
+	}
+	id := uint64(device.GetKeyFingerprint())
+	mark := &CatalogEntry{Key: CatalogUnconvertedKey, Versions: []CatalogVersion{{ID: id, Stamp: CatalogStamp{Branch: id}}}}
+	return c.ApplyChange(CatalogChange{Entries: []*CatalogEntry{mark}}, CatalogStamp{})
 }
 
 // setEntry modifies c.

@@ -18,6 +18,8 @@ type sample struct {
 	timer      machine.Timer
 	awaited    []*model.Member // have not replied
 	replyCount int
+	// hasCatalogChange is set if any counted reply was a wire.CatalogChangeReply.
+	hasCatalogChange bool
 }
 
 func (p *Presence) makeSample(view *placement.View) sample {
@@ -41,11 +43,12 @@ func (p *Presence) sendPoll(sent *sample) {
 }
 
 // addReply counts the reply of from, and reports whether it was awaited.
-func (s *sample) addReply(from *model.Peer) bool {
+func (s *sample) addReply(from *model.Peer, hasCatalogChange bool) bool {
 	position := slices.IndexFunc(s.awaited, func(member *model.Member) bool { return member.IsSameProcess(from) })
 	if position < 0 {
 		return false
 	}
 	s.awaited, s.replyCount = slices.Delete(s.awaited, position, position+1), s.replyCount+1
+	s.hasCatalogChange = s.hasCatalogChange || hasCatalogChange
 	return true
 }

@@ -96,9 +96,9 @@ func (c *siteCounter) startPoll(view *placement.View) {
 	c.sendPoll(&started.sample)
 }
 
-func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply) {
+func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply, hasCatalogChange bool) {
 	index := slices.IndexFunc(c.polls, func(other *localPoll) bool { return other.id == reply.ID })
-	if index < 0 || !c.polls[index].addReply(from) {
+	if index < 0 || !c.polls[index].addReply(from, hasCatalogChange) {
 		return
 	}
 	answered := c.polls[index]
@@ -116,6 +116,6 @@ func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply) {
 
 func (c *siteCounter) sendCounts(answered *localPoll) {
 	for _, waiting := range answered.requests {
-		c.env.Send(waiting.from, &wire.SiteCount{ID: waiting.ID, Count: uint16(answered.replyCount)})
+		c.env.Send(waiting.from, &wire.SiteCount{ID: waiting.ID, Count: uint16(answered.replyCount), HasCatalogChange: answered.hasCatalogChange})
 	}
 }

@@ -117,6 +117,7 @@ func (p *poller) handleSiteCount(from *model.Peer, reply *wire.SiteCount) {
 		}
 		answered.siteCounts[site.ID] += addedCount
 		answered.replyCount += addedCount
+		answered.hasCatalogChange = answered.hasCatalogChange || reply.HasCatalogChange
 		if !answered.isFinished && answered.replyCount >= answered.requiredCount {
 			p.latency.AddSample(p.env.Now() - answered.startedAt)
 			p.sendResults(p.polls[:index+1])

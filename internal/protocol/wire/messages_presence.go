@@ -35,6 +35,10 @@ type PresenceReply struct{ ID uint64 }
 
 func (m *PresenceReply) code(c *coder) { codeRandomUint(c, &m.ID) }
 
+// CatalogChangeReply is the PresenceReply of a member that has accepted or installed a successor of the polled view
+// that changes the catalog (N2).
+type CatalogChangeReply struct{ PresenceReply }
+
 // PresenceResult reports that a poll begun after request Sequence has succeeded.
 type PresenceResult struct {
 	Sequence uint64
@@ -59,11 +63,16 @@ func (m *SitePoll) code(c *coder) {
 type SiteCount struct {
 	ID    uint64
 	Count uint16
+	// HasCatalogChange is set if any of them was a CatalogChangeReply.
+	HasCatalogChange bool
 }
 
 func (m *SiteCount) code(c *coder) {
 	codeRandomUint(c, &m.ID)
-	codeUint(c, &m.Count)
+	packed := uint32(m.Count)<<1 | uint32(packFlags([]*bool{&m.HasCatalogChange}))
+	if codeUint(c, &packed); c.isDecoding {
+		m.Count, m.HasCatalogChange = uint16(packed>>1), packed&1 != 0
+	}
 }
 
 // SiteMarks reports that a barrier of the envelope's epoch has confirmed a device mark on each present member of Sites (B4).

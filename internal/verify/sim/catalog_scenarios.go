@@ -113,3 +113,32 @@ func runUndecidedName(s *simulation) {
 	s.runFor(30 * time.Second)
 	c.requireVersionCounts(map[string]int{"name": 2})
 }
+
+// runPolledName lets a device poll for the catalog while it lacks the view of a write: first one that every member
+// has accepted and only the leader has installed and read, and then one that all other members have installed (N2).
+func runPolledName(s *simulation) {
+	c := s.startCatalogChecker()
+	s.tuning.ShardCount = 2
+	s.formMesh(s.options.DeviceCount)
+	leader := s.drawProcess(func(p *process) bool { return p.core.GetStatus().IsLeader })
+	reader := s.drawProcess(func(p *process) bool { return p != leader })
+	c.writeKeys(leader, "name")
+	for _, lag := range []struct {
+		devices slotFilter
+		classes messageClass
+	}{{s.selectDevices(leader.device).invert(), classHeartbeat}, {s.selectDevices(reader.device), classHeartbeat | classBarrierCall}} {
+		s.runFor(5 * time.Second)
+		s.dropMessages(allSlots, lag.devices, lag.classes|classViewTransfer)
+		epoch := leader.core.GetView().Epoch
+		c.sendUpdate(reader, c.createWrite(leader.core.GetView().Catalog, "name"), func(model.Catalog) {})
+		s.runUntil(time.Minute, func() bool { return leader.core.GetView().Epoch > epoch })
+		for _, p := range []*process{leader, reader} {
+			c.sendUpdate(p, model.CatalogChange{}, func(model.Catalog) {})
+			s.runFor(300 * time.Millisecond)
+		}
+		s.linkFaults = nil
+	}
+	c.requestUpdate(reader, model.CatalogChange{})
+	s.commitNewJob(clientWait)
+	s.finishScenario()
+}

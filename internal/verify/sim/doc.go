@@ -181,6 +181,7 @@
 //     V7-record-needs-fixed-rank.
 //   - names: The headline load without, and then with, a publication and ten lookups each second.
 //   - forked-names, undecided-name: Two histories write the catalog and merge; they catch the N3 rules.
+//   - polled-name: A device that lacks the view of a publication polls for the catalog; catches the N2-poll rules.
 //   - late-return: A severe recovery gives up a shard, half of its jobs commit again, and a forgotten
 //     holder returns; catches C7-recovery-verifies-records.
 //   - restored-snapshots: Images of the last view run while the originals are off, which then return

@@ -18,11 +18,13 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.LevelNeedsAllMembers:    "level-rise",
 	mutation.MergeKeepsHigherLevel:   "level-rise",
 
-	mutation.CatalogAwaitsMerge:       "forked-names",
-	mutation.CatalogOutlastsHistory:   "forked-names",
-	mutation.CatalogPrecedesAdmission: "forked-names",
-	mutation.CatalogKeepsUnordered:    "forked-names",
-	mutation.CatalogDetachesVersions:  "undecided-name",
+	mutation.CatalogAwaitsMerge:        "forked-names",
+	mutation.CatalogOutlastsHistory:    "forked-names",
+	mutation.CatalogPrecedesAdmission:  "forked-names",
+	mutation.CatalogKeepsUnordered:     "forked-names",
+	mutation.CatalogPollSeesAcceptance: "polled-name",
+	mutation.CatalogPollSeesSuccessor:  "polled-name",
+	mutation.CatalogDetachesVersions:   "undecided-name",
 
 	mutation.RecordNeedsFixedRank:       "crossed-moves",
 	mutation.FormerIDNeedsLastProcess:   "minority-of-images",

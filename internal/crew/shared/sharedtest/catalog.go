@@ -2,6 +2,7 @@
 package sharedtest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -48,6 +49,8 @@ type Mesh struct {
 	*eventtest.Mesh
 	Catalog
 	Policy model.Policy
+	// Members may change while the mesh is in use.
+	Members atomic.Pointer[[]*model.Member]
 }
 
 // NewMesh returns a mesh without jobs. With isUpgraded, it is older than the catalog.
@@ -113,7 +116,12 @@ func (*Device) IsGroupMember(model.Shard) bool { return false }
 // GetView returns a view with Policy.
 func (d *Device) GetView() node.View { return node.View{Policy: d.Policy} }
 
+// ReadView returns a view with Members.
+func (d *Device) ReadView(context.Context) (node.View, error) {
+	return node.View{Members: *cmp.Or(d.Members.Load(), new([]*model.Member))}, nil
+}
+
 // GetStatus describes a member with a majority.
 func (d *Device) GetStatus() node.Status {
-	return node.Status{Status: model.Status{HasMajority: true, HasDisputes: d.HasDisputes.Load()}, Superseded: d.Superseded}
+	return node.Status{Status: model.Status{Device: d.ID, HasMajority: true, HasDisputes: d.HasDisputes.Load()}, Superseded: d.Superseded}
 }
