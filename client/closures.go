@@ -5,7 +5,9 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // RouteProgram is the built-in program whose jobs get the closures.
@@ -57,6 +59,22 @@ type ClosureList struct {
 	Reports []Closure `json:"reports"`
 	// Layers are the published files with the role closures.
 	Layers []SharedFile `json:"layers"`
+	// Roads are the published files with the role roads, so that one lookup resolves a route.
+	Roads []SharedFile `json:"roads"`
+}
+
+// ResolveRoute returns parameters with the version of l, and with digests in place of the names of l.Roads.
+func (l *ClosureList) ResolveRoute(parameters Parameters) Parameters {
+	parameters = parameters.WithClosures(l.Version)
+	parameters.SharedInputs = slices.Clone(parameters.SharedInputs)
+	for _, file := range l.Roads {
+		for index, reference := range parameters.SharedInputs {
+			if reference == file.Name {
+				parameters.SharedInputs[index] = file.selectDigest(&parameters)
+			}
+		}
+	}
+	return parameters
 }
 
 // ClosureReport is a request to close roads: those in the map Content, or those at Position.
@@ -124,6 +142,14 @@ func (p *Parameters) SelectClosures() Parameters {
 		return *p
 	}
 	return p.WithClosures(ClosuresLatest)
+}
+
+// AcceptsCompiledRoads reports whether a name of roads stands for its compiled form: p has ClosuresVariable, as the
+// parameters of the built-in route do, and none of the answers that apply only to text.
+func (p *Parameters) AcceptsCompiledRoads() bool {
+	return p.Environment[ClosuresVariable] != "" && !slices.ContainsFunc(p.Arguments, func(argument string) bool {
+		return strings.HasPrefix(argument, "--ignore=") || strings.HasPrefix(argument, "--closes=")
+	})
 }
 
 func (p *Parameters) usesLatestClosures() bool {

@@ -73,7 +73,7 @@ func convertMissingName(err error) error {
 }
 
 func (p *Program) canBeInstalled() bool {
-	return p.Module != nil || p.builtinName != "" || p.isPublished
+	return p.Module != nil || p.LoadModule != nil || p.builtinName != "" || p.isPublished
 }
 
 // installProgram stores a program that canBeInstalled on the node.
@@ -84,6 +84,8 @@ func (c *Client) installProgram(ctx context.Context, program Program) (err error
 	}
 	if program.isPublished {
 		program.Module, err = c.ReadShared(ctx, program.Digest)
+	} else if program.LoadModule != nil {
+		program.Module, err = program.LoadModule()
 	}
 	if err == nil {
 		_, err = c.UploadProgram(ctx, program.Module)

@@ -44,6 +44,8 @@ type SharedFile struct {
 	Kind SharedKind `json:"kind"`
 	Role SharedRole `json:"role"`
 	Content
+	// CompiledDigest is set if the file is a road network as text. It is the digest of the form that a route reads faster.
+	CompiledDigest string `json:"compiled_digest,omitempty"`
 	// Version counts from 1. It is 0 in the answer to a repeated publication that a later one has replaced.
 	Version int     `json:"version"`
 	Origin  *Origin `json:"origin,omitempty"`
@@ -148,7 +150,7 @@ func (c *Client) ResolveParameters(ctx context.Context, parameters Parameters) (
 		if err != nil {
 			return nil, err
 		}
-		parameters = parameters.WithClosures(closures.Version)
+		parameters = closures.ResolveRoute(parameters)
 	}
 	names := slices.DeleteFunc(slices.Clone(parameters.SharedInputs), isDigest)
 	if len(names) == 0 {
@@ -164,10 +166,17 @@ func (c *Client) ResolveParameters(ctx context.Context, parameters Parameters) (
 	parameters.SharedInputs = slices.Clone(parameters.SharedInputs)
 	for index, reference := range parameters.SharedInputs {
 		if !isDigest(reference) {
-			parameters.SharedInputs[index], list.Files = list.Files[0].Digest, list.Files[1:]
+			parameters.SharedInputs[index], list.Files = list.Files[0].selectDigest(&parameters), list.Files[1:]
 		}
 	}
 	return &parameters, nil
+}
+
+func (f *SharedFile) selectDigest(parameters *Parameters) string {
+	if f.CompiledDigest != "" && parameters.AcceptsCompiledRoads() {
+		return f.CompiledDigest
+	}
+	return f.Digest
 }
 
 func isDigest(reference string) bool {

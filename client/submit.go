@@ -23,6 +23,8 @@ type Program struct {
 	Digest string `json:"digest"`
 	// Module is optional. If it is set, a submission uploads it to a node that lacks it.
 	Module []byte `json:"-"`
+	// LoadModule may stand in for Module. It is called only for such an upload.
+	LoadModule func() ([]byte, error) `json:"-"`
 
 	// The source of the module, if Digest was resolved from a name.
 	builtinName string

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/roadmap/round"
 	"cepheid.example/ceres/internal/verify/harness"
 )
@@ -128,4 +129,21 @@ func TestRoundOrdersItsStopsAndNamesTheUnreachableOnes(t *testing.T) {
 		"--no-closures").stdout, "0  ", "Mill", "unreachable: the stop at -1.2,-70")
 	requireContains(t, users[1].runCeres(3, "map", "round", stops, "--depot", "Island", "--output", track).stderr,
 		"the depot at -1.2,-70")
+}
+
+func TestPublishedTextReachesARouteCompiledAndOtherProgramsAsItIs(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	text := `{"type":"Feature","properties":{"highway":"primary","surface":"gravel"},"geometry":{"type":"LineString","coordinates":` + directPath + `}}
+{"type":"Feature","properties":{"highway":"primary"},"geometry":{"type":"LineString","coordinates":` + detourPath + `}}`
+	path := writeFile(t, t.TempDir(), "roads.geojson", text)
+	file := decodeJSON[client.SharedFile](t, users[0].runCeres(0, "publish", "roads", path, "--json").stdout)
+	requireEqual(t, users[1].runCeres(0, "shared", "roads").stdout, text)
+	requireEqual(t, users[1].runCeres(0, "run", "checksum", "--shared", "roads").stdout, users[1].runCeres(0, "run", "checksum", path).stdout)
+
+	trip := []string{"run", "route", "--id", "trip", "--shared", "roads", "--", routeStart, routeEnd}
+	requireContains(t, users[1].runCeres(0, trip...).stdout, directPath)
+	job := decodeJSON[client.Job](t, users[2].runCeres(0, "get", "trip", "--json").stdout)
+	requireEqual(t, job.Spec.SharedInputs[0].Digest, file.CompiledDigest)
+	requireContains(t, users[1].runCeres(0, "run", "route", "--shared", "roads", "--", routeStart, routeEnd, "--closes=surface=gravel").stdout, detourPath)
 }

@@ -11,6 +11,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
 )
@@ -22,16 +23,32 @@ func convertClosure(report *closure.Event, state client.ClosureState) client.Clo
 	}
 }
 
+// listRoads omits a name with a conflict, which its own lookup explains. closure.Service.GetSet reports any error of table.
+func listRoads(table shared.Table) []client.SharedFile {
+	roads := []client.SharedFile{}
+	names, _ := table.ListNames()
+	for _, versions := range names {
+		if versions.CheckConflict() == nil && versions[0].Role == shared.RoleRoads {
+			roads = append(roads, convertSharedFile(versions[0]))
+		}
+	}
+	return roads
+}
+
 func (s *Server) listClosures(writer http.ResponseWriter, request request) error {
 	isBrief, err := parseBoolean(request.query, "brief")
 	if err != nil {
 		return err
 	}
-	list := client.ClosureList{Reports: []client.Closure{}}
-	set, err := s.closures.ReadSet(request.Context())
+	table, err := s.shared.ReadTable(request.Context())
+	if err != nil {
+		return err
+	}
+	list := client.ClosureList{Reports: []client.Closure{}, Roads: listRoads(table)}
+	set, err := s.closures.GetSet(request.Context(), table)
 	if errors.Is(err, node.ErrOutputUnavailable) && !isBrief { // The remedy may need the ID of a report.
 		list.Problem = err.Error()
-		set, err = s.closures.ReadReports(request.Context())
+		set, err = s.closures.ListReports(request.Context(), table)
 	}
 	if err != nil {
 		return err

@@ -18,9 +18,13 @@ func convertSharedFile(file shared.File) client.SharedFile {
 	if file.Role == shared.RoleProgram {
 		kind = client.SharedProgram
 	}
-	return client.SharedFile{
+	converted := client.SharedFile{
 		Name: file.Name, Kind: kind, Role: client.SharedRole(file.Role.String()), Content: convertContent(file.Content), Version: file.Version, Origin: convertOrigin(file.Origin),
 	}
+	if file.Role == shared.RoleRoads && file.Layer.Size > 0 {
+		converted.CompiledDigest = file.Layer.Digest.String()
+	}
+	return converted
 }
 
 func convertSharedFiles(files []shared.File) []client.SharedFile {

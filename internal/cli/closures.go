@@ -89,14 +89,10 @@ func (c *addClosureCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	timeout := c.Timeout
-	if c.Queue {
-		timeout = min(timeout, queueRetryTimeout)
-	}
 	addClosure := func(ctx context.Context, nodeClient *client.Client) (*client.Closure, error) {
 		return nodeClient.AddClosure(ctx, report)
 	}
-	added, err := callMajority(ctx, session, timeout, addClosure)
+	added, err := callMajority(ctx, session, c.getRetryTimeout(c.Queue), addClosure)
 	if client.IsRetryable(err) && c.Queue {
 		report.IsQueued = true
 		added, err = callMesh(ctx, session, c.Timeout, addClosure)

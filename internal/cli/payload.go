@@ -43,9 +43,13 @@ func (a *programArgument) loadProgram() (client.Program, error) {
 
 // loadMeshProgram is loadProgram that also reads a published program. Any other digest must have been uploaded to the node.
 func (a *programArgument) loadMeshProgram(ctx context.Context, flags *meshFlags) (client.Program, error) {
+	name := a.getBuiltinName()
+	if digest, _, isBuiltin := programs.Describe(name); isBuiltin { // Loading would take 50 ms, and the node usually has the module.
+		return client.Program{Digest: digest, LoadModule: func() ([]byte, error) { return programs.Load(name) }}, nil
+	}
 	program, localErr := a.loadProgram()
 	digest, isDigest := model.ParseDigest(a.Program)
-	if localErr == nil || !isDigest && shared.CheckName(a.getBuiltinName()) != nil {
+	if localErr == nil || !isDigest && shared.CheckName(name) != nil {
 		return program, localErr
 	}
 	session, err := flags.openSession(ctx)
@@ -78,13 +82,17 @@ func (a *jobArguments) loadJob(ctx context.Context, console *Console) (program c
 
 // readInput returns the content of path, which may be stdinPath or empty.
 func readInput(ctx context.Context, console *Console, path string, program client.Program) ([]byte, error) {
+	moduleSize := len(program.Module)
+	if program.LoadModule != nil {
+		_, moduleSize, _ = programs.Describe(programs.FindName(program.Digest))
+	}
 	switch path {
 	case "":
 		return nil, nil
 	case stdinPath:
-		return readStdin(ctx, console, len(program.Module))
+		return readStdin(ctx, console, moduleSize)
 	}
-	return readPayloadFile(path, len(program.Module))
+	return readPayloadFile(path, moduleSize)
 }
 
 // readStdin abandons the read, which a signal does not interrupt, when ctx ends.

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
@@ -38,43 +35,30 @@ func (s *session) resolveInputs(ctx context.Context, console *Console, parameter
 	if parameters.Environment[client.ClosuresVariable] != client.ClosuresLatest {
 		return s.resolveParameters(ctx, parameters, timeout)
 	}
-	var list *client.ClosureList
-	var omittedNames []string
-	var lookup errgroup.Group // All lookups then share one barrier.
-	lookup.Go(func() error {
-		omittedNames = s.listOmittedRoads(ctx, parameters.SharedInputs, timeout)
-		return nil
+	list, err := callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.ClosureList, error) {
+		return nodeClient.GetClosureVersion(ctx)
 	})
-	lookup.Go(func() (err error) {
-		list, err = callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.ClosureList, error) {
-			return nodeClient.GetClosureVersion(ctx)
-		})
-		return err
-	})
-	resolved, err := s.resolveParameters(ctx, parameters.WithClosures(client.ClosuresOff), timeout)
-	if err = cmp.Or(err, lookup.Wait()); err != nil {
+	if err != nil {
+		return parameters, err
+	}
+	resolved, err := s.resolveParameters(ctx, list.ResolveRoute(parameters), timeout)
+	if err != nil {
 		return parameters, err
 	}
 	console.printNotice("%s", describeClosures(list))
-	if len(omittedNames) > 0 {
+	if omittedNames := listOmittedRoads(list.Roads, resolved.SharedInputs); len(omittedNames) > 0 {
 		console.printNotice("note: the route does not use these published roads, nor any closure that only they mark: %s", strings.Join(omittedNames, ", "))
 	}
 	for _, queued := range list.Reports {
 		console.printNotice("warning: closure %s is still in this device's outbox, and the route does not avoid it", queued.ID)
 	}
-	return resolved.WithClosures(list.Version), nil
+	return resolved, nil
 }
 
-// listOmittedRoads returns the names with the role roads that are not among references, or none if they cannot be listed.
-func (s *session) listOmittedRoads(ctx context.Context, references []string, timeout time.Duration) (names []string) {
-	list, err := callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.SharedFileList, error) {
-		return nodeClient.ListShared(ctx)
-	})
-	if err != nil {
-		return nil
-	}
-	for _, file := range list.Files {
-		if file.Role == client.RoleRoads && !slices.Contains(references, file.Name) && !slices.Contains(references, file.Digest) {
+// listOmittedRoads returns the names of the roads that are not among digests.
+func listOmittedRoads(roads []client.SharedFile, digests []string) (names []string) {
+	for _, file := range roads {
+		if !slices.Contains(digests, file.Digest) && !slices.Contains(digests, file.CompiledDigest) {
 			names = append(names, file.Name)
 		}
 	}

@@ -47,6 +47,14 @@ func (f *meshFlags) openSession(ctx context.Context) (*session, error) {
 	return s, err
 }
 
+// getRetryTimeout returns how long a command waits for a majority. One that can queue its request gives up early.
+func (f *meshFlags) getRetryTimeout(canQueue bool) time.Duration {
+	if canQueue {
+		return min(f.Timeout, queueRetryTimeout)
+	}
+	return f.Timeout
+}
+
 // openSessionWithoutRetries is openSession for a command that has no --timeout.
 func (f *clientFlags) openSessionWithoutRetries(ctx context.Context) (*session, error) {
 	return (&meshFlags{clientFlags: *f}).openSession(ctx)

@@ -102,12 +102,8 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	timeout := c.Timeout
-	if c.Queue {
-		timeout = min(timeout, queueRetryTimeout)
-	}
 	closures := parameters.Environment[client.ClosuresVariable]
-	parameters, err = session.resolveInputs(ctx, console, parameters, timeout)
+	parameters, err = session.resolveInputs(ctx, console, parameters, c.getRetryTimeout(c.Queue))
 	if err != nil && (!c.Queue || !client.IsRetryable(err)) { // The outbox resolves names later.
 		return err
 	}

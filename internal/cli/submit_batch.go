@@ -233,10 +233,7 @@ func saveItem[T any](b *batch, inputSize int, submit func(timeout time.Duration)
 	for size := b.maxInputSize.Load(); size < int64(inputSize); size = b.maxInputSize.Load() {
 		b.maxInputSize.CompareAndSwap(size, int64(inputSize))
 	}
-	timeout := b.session.flags.Timeout
-	if b.queues {
-		timeout = min(timeout, queueRetryTimeout)
-	}
+	timeout := b.session.flags.getRetryTimeout(b.queues)
 	for {
 		initialProgress := b.progressTime.Load()
 		value, err := submit(timeout)

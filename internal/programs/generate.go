@@ -58,9 +58,7 @@ func embedProgram(program programs.Program, goVersion string) error {
 // recordDigest lets later builds recognize the jobs that module has run.
 func recordDigest(name string, module []byte) error {
 	digests, digest := programs.ListDigests(name), model.MakeBlobRef(module).Digest.String()
-	if slices.Contains(digests, digest) {
-		return nil
-	}
+	digests = slices.DeleteFunc(digests, func(other string) bool { return other == digest })
 	return os.WriteFile(filepath.Join("embedded", name+".digests"), []byte(strings.Join(append(digests, digest), "\n")+"\n"), 0o644)
 }
 

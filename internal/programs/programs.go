@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"embed"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"strings"
@@ -39,6 +40,16 @@ func List() []Program {
 
 // Load returns the WebAssembly module of the built-in guest name.
 func Load(name string) ([]byte, error) { return readEmbeddedFile(name, ".wasm.gz") }
+
+// Describe returns the digest and the size of the module of the built-in guest name, which it does not decompress.
+func Describe(name string) (digest string, size int, isBuiltin bool) {
+	compressed, err := embeddedFiles.ReadFile("embedded/" + name + ".wasm.gz")
+	if err != nil {
+		return "", 0, false
+	}
+	digests := ListDigests(name)
+	return digests[len(digests)-1], int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), true // ISIZE of RFC 1952
+}
 
 // LoadSample returns the sample input of the built-in guest name.
 func LoadSample(name string) ([]byte, error) { return readEmbeddedFile(name, ".sample.gz") }

@@ -16,7 +16,7 @@ var getNamesByDigest = sync.OnceValue(func() map[string]string {
 	return names
 })
 
-// ListDigests returns the digest of each build of the guest name that generate.go has recorded, oldest first.
+// ListDigests returns the digest of each build of the guest name that generate.go has recorded, with the current one last.
 // Stored jobs refer to them, so a released one is never removed.
 func ListDigests(name string) []string {
 	content, _ := embeddedFiles.ReadFile("embedded/" + name + ".digests") // absent before the first build

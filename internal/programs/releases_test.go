@@ -19,6 +19,9 @@ func TestFindNameKnowsOnlyBuiltInModules(t *testing.T) {
 		if !slices.Contains(programs.ListDigests(program.Name), digest) {
 			t.Errorf("embedded/%s.digests lacks %s, so the next release would not recognize it; run go generate", program.Name, digest)
 		}
+		if described, size, _ := programs.Describe(program.Name); described != digest || size != len(module) {
+			t.Errorf("Describe(%q) = %s, %d; expected %s, the last line of its .digests, and %d", program.Name, described, size, digest, len(module))
+		}
 		expectedNames[digest] = program.Name
 		expectedNames[model.MakeBlobRef(append(module, 0)).Digest.String()] = ""
 	}

@@ -99,6 +99,15 @@ class Submission:
         return Request("PUT", format_path(collection, self.id), query, self.input)
 
 
+def has_map_answers(arguments: Sequence[str]) -> bool:
+    """Answers apply only to text, so a route with any does not get the compiled form of published roads."""
+    return any(argument.startswith(("--ignore=", "--closes=")) for argument in arguments)
+
+
+def select_digest(file: models.SharedFile, *, is_compiled: bool) -> str:
+    return file.get("compiled_digest", file["digest"]) if is_compiled else file["digest"]
+
+
 def encode_json(value: Mapping[str, object]) -> bytes:
     return json.dumps(value).encode()
 
@@ -123,11 +132,18 @@ class Endpoints:
                 error.status, error.code = 422, "shared_missing"
             raise
 
-    def _resolve_shared(self, references: Sequence[str]) -> list[str]:
-        """Returns digests, so that a retry has the same spec although a name is published again."""
-        references = [references] if isinstance(references, str) else references
-        digests = {file["name"]: file["digest"] for file in self._find_published_files(list(filter(is_name, references)))}
-        return [digests.get(reference, reference) for reference in references]
+    def _resolve_inputs(self, submission: Submission) -> Submission:
+        """Fixes the digests and the closures, so that a retry has the same spec although a name is published again."""
+        submission = submission.select_closures()
+        files: dict[str, models.SharedFile] = {}
+        if submission.uses_latest_closures():
+            closures = self._request_json(models.ClosureList, Request("GET", "/v1/closures", {"brief": True}))
+            submission = replace(submission, closures=closures["version"]).select_closures()
+            files = {file["name"]: file for file in closures["roads"]}
+        references = [submission.shared] if isinstance(submission.shared, str) else submission.shared
+        files |= {file["name"]: file for file in self._find_published_files([name for name in references if is_name(name) and name not in files])}
+        is_compiled = CLOSURES_VARIABLE in (submission.environment or {}) and not has_map_answers(submission.arguments)
+        return replace(submission, shared=[select_digest(files[name], is_compiled=is_compiled) if name in files else name for name in references])
 
     def _resolve_builtin_program(self, name: str) -> ResolvedProgram:
         """Keeps `name` if the node is full, because a committed job needs no module."""
@@ -167,12 +183,9 @@ class Endpoints:
 
     def _prepare_job(self, submission: Submission, *, phases: bool = False) -> Callable[[float], models.Job]:
         """Returns a function of wait_seconds that submits the same spec at each call."""
-        submission = submission.select_closures()
-        if submission.uses_latest_closures():
-            version = self._request_json(models.ClosureList, Request("GET", "/v1/closures", {"brief": True}))["version"]
-            submission = replace(submission, closures=version).select_closures()
         program = self._resolve_program(submission.program)
-        request = replace(submission, program=program.digest, shared=self._resolve_shared(submission.shared)).make_request("jobs")
+        submission = self._resolve_inputs(submission)
+        request = replace(submission, program=program.digest).make_request("jobs")
         query: Query = {**request.query, "phases": phases}
         return lambda wait_seconds: self._send_with_program(models.Job, replace(request, query=query, wait_seconds=wait_seconds), program)
 
@@ -180,10 +193,10 @@ class Endpoints:
         """Keeps a name that the node refuses, so that only its lines get that answer."""
 
         @cache
-        def resolve_name(name: str, *, is_program: bool) -> str:
+        def resolve_name(name: str, *, is_program: bool = False, is_compiled: bool = False) -> str:
             try:
                 if not is_program:
-                    return self._resolve_shared([name])[0]
+                    return select_digest(self._find_published_files([name])[0], is_compiled=is_compiled) if is_name(name) else name
                 program = self._resolve_program(name)
                 return program.install_module() if program.install_module else program.digest
             except NodeError as error:
@@ -193,10 +206,11 @@ class Endpoints:
 
         resolved_lines = [line.copy() for line in lines]
         for line in resolved_lines:
+            if "shared" in line:
+                is_compiled = line.get("program") == ROUTE_PROGRAM and not has_map_answers(line.get("arguments", []))
+                line["shared"] = [resolve_name(name, is_compiled=is_compiled) for name in line["shared"]]
             if "program" in line:
                 line["program"] = resolve_name(line["program"], is_program=True)
-            if "shared" in line:
-                line["shared"] = [resolve_name(name, is_program=False) for name in line["shared"]]
         return resolved_lines
 
     def list_programs(self) -> list[models.BuiltinProgram]:

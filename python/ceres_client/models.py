@@ -78,6 +78,8 @@ SharedRole = Literal["data", "program", "roads", "closures"]
 
 
 class SharedFile(TypedDict):
+    compiled_digest: NotRequired[str]
+    """For a road network as text, the digest of its compiled form. The name stands for that in a job of the built-in route, unless it has --ignore or --closes."""
     digest: str
     kind: Literal["input", "program"]
     name: str
@@ -101,6 +103,8 @@ class ClosureList(TypedDict):
     """Of the active reports."""
     reports: list[Closure]
     """The active ones, oldest first, and then those in this node's outbox."""
+    roads: list[SharedFile]
+    """The published files with the role roads, so that one lookup resolves a route."""
     version: NotRequired[str]
     """The digest of a route's closures, or none. It is missing if there is a problem."""
 

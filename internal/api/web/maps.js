@@ -33,7 +33,8 @@ async function refreshMaps() {
 
 /** @param {HTMLElement} warning @returns {void} */
 function updateWarning(warning) {
-  const names = sharedFiles.filter(({ role, digest }) => role === "roads" && !warning.dataset.digests?.includes(digest)).map(({ name }) => name);
+  const names = sharedFiles.filter(({ role, digest, compiled_digest: compiledDigest = digest }) =>
+    role === "roads" && ![digest, compiledDigest].some((used) => warning.dataset.digests?.includes(used))).map(({ name }) => name);
   const usedVersion = warning.dataset.closures === "off" ? "none" : warning.dataset.closures;
   setText(warning, [
     ...(names.length > 0 ? [`This route was planned without the latest published version of: ${names.join(", ")}.`] : []),

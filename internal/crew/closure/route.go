@@ -7,8 +7,10 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -25,31 +27,36 @@ func (s *Service) SetParameters(ctx context.Context, submission *node.Submission
 	if !IsRoute(submission.Program) {
 		return s.files.SetParameters(ctx, submission, parameters)
 	}
-	type selection struct {
-		version string
-		content []byte
-		err     error
+	selected := parameters.SelectClosures()
+	if err := shared.CheckParameters(submission.Program, parameters); err != nil {
+		return err
 	}
-	selections := make(chan selection, 1)
-	go func() { // Both lookups then share one barrier.
-		version, content, err := s.selectClosures(ctx, parameters.SelectClosures().Environment[client.ClosuresVariable])
-		selections <- selection{version, content, err}
-	}()
-	err := s.files.SetParameters(ctx, submission, parameters)
-	selected := <-selections
+	readTable := sync.OnceValues(func() (shared.Table, error) { return s.files.ReadTable(ctx) })
+	resolved := *parameters
+	if shared.HasNames(parameters.SharedInputs) {
+		table, err := readTable()
+		if err == nil {
+			resolved.SharedInputs, err = s.files.ResolveMaps(table, &selected)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.files.SetParameters(ctx, submission, &resolved); err != nil {
+		return err
+	}
+	version, content, err := s.selectClosures(ctx, selected.Environment[client.ClosuresVariable], readTable)
 	if err != nil {
 		return err
-	} else if selected.err != nil {
-		return selected.err
 	}
 	values := &submission.Parameters
-	values.Environment = parameters.WithClosures(selected.version).Environment
-	if len(selected.content) > 0 {
-		ref := model.MakeBlobRef(selected.content)
+	values.Environment = parameters.WithClosures(version).Environment
+	if len(content) > 0 {
+		ref := model.MakeBlobRef(content)
 		values.SharedInputs = append(values.SharedInputs, ref)
 		submission.OpenSharedInput = func(ctx context.Context, requested model.BlobRef) (io.ReadCloser, error) {
 			if requested == ref {
-				return io.NopCloser(bytes.NewReader(selected.content)), nil
+				return io.NopCloser(bytes.NewReader(content)), nil
 			}
 			return s.files.OpenContent(ctx, requested)
 		}
@@ -61,7 +68,7 @@ func (s *Service) SetParameters(ctx context.Context, submission *node.Submission
 }
 
 // selectClosures returns the version and the bytes for a value of client.ClosuresVariable.
-func (s *Service) selectClosures(ctx context.Context, value string) (version string, content []byte, err error) {
+func (s *Service) selectClosures(ctx context.Context, value string, readTable func() (shared.Table, error)) (version string, content []byte, err error) {
 	digest, isDigest := model.ParseDigest(value)
 	switch {
 	case value == client.ClosuresOff || value == client.ClosuresNone:
@@ -72,7 +79,10 @@ func (s *Service) selectClosures(ctx context.Context, value string) (version str
 	}
 	set, isCached := s.sets.findValue(digest.String())
 	if !isCached {
-		set, err = s.ReadSet(ctx)
+		var table shared.Table
+		if table, err = readTable(); err == nil {
+			set, err = s.GetSet(ctx, table)
+		}
 	}
 	switch {
 	case err == nil && (!isDigest || set.Version == digest.String()):

@@ -55,7 +55,7 @@ func saveReports(t *testing.T, s *Service, ids ...string) {
 // requireReports demands that a device without caches lists exactly ids, and gives a route their geometry.
 func requireReports(t *testing.T, mesh *sharedtest.Mesh, ids ...string) *Set {
 	t.Helper()
-	set, err := newService(mesh).ReadSet(t.Context())
+	set, err := readSet(t, mesh)
 	requireNoError(t, err)
 	var actual []string
 	for _, report := range set.Reports {
@@ -99,7 +99,7 @@ func TestReopeningEndsOnlyTheReportsThatItNames(t *testing.T) {
 	winner.MergeCatalog(loser)
 
 	// Until the loser's jobs have arrived, routes fail, and reports are still saved.
-	_, err := newService(winner).ReadSet(t.Context())
+	_, err := readSet(t, winner)
 	requireError(t, err, node.ErrOutputUnavailable)
 	saveReports(t, newService(winner), "f")
 	winner.Merge(loser.Mesh)
@@ -140,7 +140,7 @@ func TestLostDataStopsRoutesUntilAPersonActs(t *testing.T) {
 	for _, id := range mesh.ListIDs(model.SharedFilePrefix) {
 		mesh.DeleteJob(id)
 	}
-	_, err := newService(mesh).ReadSet(t.Context())
+	_, err := readSet(t, mesh)
 	requireError(t, err, node.ErrOutputUnavailable)
 	_, err = newService(mesh).SaveEvent(t.Context(), makeReport("large", 1000))
 	requireNoError(t, err)
@@ -148,7 +148,7 @@ func TestLostDataStopsRoutesUntilAPersonActs(t *testing.T) {
 	requireReports(t, mesh, "b", "large")
 
 	mesh.DeleteJob(EventPrefix + "large")
-	_, err = newService(mesh).ReadSet(t.Context())
+	_, err = readSet(t, mesh)
 	requireError(t, err, node.ErrOutputUnavailable)
 	requireNoError(t, newService(mesh).Reopen(t.Context(), []string{"large"}))
 	requireReports(t, mesh, "b")
@@ -225,4 +225,13 @@ func TestRouteGetsTheSelectedClosures(t *testing.T) {
 			}
 		}
 	}
+}
+
+func readSet(t *testing.T, mesh *sharedtest.Mesh) (*Set, error) {
+	s := newService(mesh)
+	table, err := s.files.ReadTable(t.Context())
+	if err != nil {
+		return nil, err
+	}
+	return s.GetSet(t.Context(), table)
 }

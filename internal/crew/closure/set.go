@@ -31,16 +31,8 @@ type Set struct {
 	geometries map[string][]byte
 }
 
-// ReadReports returns a Set without Version, which needs no geometry.
-func (s *Service) ReadReports(ctx context.Context) (*Set, error) {
-	table, err := s.files.ReadTable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return s.listReports(ctx, table)
-}
-
-func (s *Service) listReports(ctx context.Context, table shared.Table) (*Set, error) {
+// ListReports returns the Set of table without Version, which needs no geometry.
+func (s *Service) ListReports(ctx context.Context, table shared.Table) (*Set, error) {
 	layers, layerErr := table.ListLayers(shared.RoleClosures)
 	state, _, err := s.mergeIndexes(ctx, table.Catalog)
 	reports := slices.SortedFunc(maps.Values(state.Open), func(left, right *Event) int {
@@ -49,18 +41,14 @@ func (s *Service) listReports(ctx context.Context, table shared.Table) (*Set, er
 	return &Set{Reports: reports, Layers: layers}, cmp.Or(layerErr, err)
 }
 
-// ReadSet returns every closure that was confirmed before the call, or an error. While they are unchanged it takes one barrier.
-func (s *Service) ReadSet(ctx context.Context) (*Set, error) {
-	table, err := s.files.ReadTable(ctx)
-	if err != nil {
-		return nil, err
-	}
+// GetSet returns every closure that table has, or an error. While they are unchanged it sends no message.
+func (s *Service) GetSet(ctx context.Context, table shared.Table) (*Set, error) {
 	layers, err := table.ListLayers(shared.RoleClosures)
 	if err != nil {
 		return nil, err
 	}
 	set, err := s.sets.getValue(fmt.Sprint(table.Catalog.FindEntry(indexKey).ListVersionIDs(), layers), func() (*Set, error) {
-		set, err := s.listReports(ctx, table)
+		set, err := s.ListReports(ctx, table)
 		if err != nil {
 			return nil, err
 		}

@@ -87,22 +87,24 @@ func (s *Service) findContent(ctx context.Context, digest model.Digest, copyInde
 		return answer, err
 	}
 	// The versions of a returning device are merged before its jobs.
-	if name := s.findNameOfContent(digest); name != "" {
+	if name, _ := s.findPublished(digest); name != "" {
 		return nil, NewUnavailableError("the mesh lacks the content %s of %q; it is back within a minute if a device that has it has just returned, "+
 			"and otherwise a recovery has lost it, and it must be published again", digest, name)
 	}
 	return nil, newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
 }
 
-// findNameOfContent returns a name that has digest in the installed view, or "".
-func (s *Service) findNameOfContent(digest model.Digest) string {
+// findPublished returns a name that has digest in the installed view, with that content or layer, or else zero values.
+func (s *Service) findPublished(digest model.Digest) (name string, ref model.BlobRef) {
 	names, _ := makeCompleteTable(s.device.GetCatalog()).ListNames() // A lookup reports the error.
 	for _, file := range slices.Concat(names...) {
-		if file.Content.Size > 0 && file.Content.Digest == digest || file.Layer.Size > 0 && file.Layer.Digest == digest {
-			return file.Name
+		for _, ref := range [...]model.BlobRef{file.Content, file.Layer} {
+			if ref.Size > 0 && ref.Digest == digest {
+				return file.Name, ref
+			}
 		}
 	}
-	return ""
+	return "", ref
 }
 
 // OpenContent returns the verified bytes of a published file.
@@ -147,6 +149,9 @@ func (s *Service) FindContent(ctx context.Context, digest model.Digest) (model.B
 	s.mutex.Unlock()
 	if isKnown {
 		return model.BlobRef{Digest: digest, Size: size}, nil
+	}
+	if _, ref := s.findPublished(digest); ref.Size > 0 {
+		return ref, nil
 	}
 	answer, err := s.findContent(ctx, digest, 0)
 	if err != nil {

@@ -41,7 +41,7 @@ type File struct {
 	// IsRoleDeclared is false if Role was taken from the content.
 	IsRoleDeclared bool
 	Content        model.BlobRef
-	// Layer is the compiled form of a file with RoleClosures.
+	// Layer is the compiled form of a file with RoleClosures, and of one with RoleRoads whose Content is text.
 	Layer   model.BlobRef
 	Version int
 	Origin  model.Origin

@@ -40,7 +40,7 @@ func makeCompleteTable(catalog model.Catalog) Table {
 	return Table{catalog, func(string) error { return nil }}
 }
 
-// ReadTable takes one barrier.
+// ReadTable is one lookup: a poll or a barrier.
 func (s *Service) ReadTable(ctx context.Context) (Table, error) {
 	catalog, err := s.UpdateCatalog(ctx, model.CatalogChange{})
 	if err != nil {

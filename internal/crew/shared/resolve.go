@@ -1,6 +1,7 @@
 package shared
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -67,6 +68,32 @@ func (s *Service) ResolveContents(ctx context.Context, references ...string) ([]
 		}
 		return files[slices.IndexFunc(files, func(file File) bool { return file.Name == reference })].Content, nil
 	})
+}
+
+// ResolveMaps returns the shared inputs of a route with digests in place of names. See client.Parameters.AcceptsCompiledRoads.
+func (s *Service) ResolveMaps(table Table, parameters *client.Parameters) ([]string, error) {
+	references := slices.Clone(parameters.SharedInputs)
+	for index, reference := range references {
+		if isDigest(reference) {
+			continue
+		}
+		file, err := table.findFile(reference)
+		if err != nil {
+			return nil, err
+		}
+		ref := file.Content
+		if file.Role == RoleRoads && parameters.AcceptsCompiledRoads() {
+			ref = cmp.Or(file.Layer, ref)
+		}
+		s.rememberSize(ref)
+		references[index] = ref.Digest.String()
+	}
+	return references, nil
+}
+
+// HasNames reports whether any of references is no digest.
+func HasNames(references []string) bool {
+	return slices.ContainsFunc(references, func(reference string) bool { return !isDigest(reference) })
 }
 
 func isDigest(reference string) bool {

@@ -24,7 +24,7 @@ type checkedContent struct {
 	role           Role
 	isRoleDeclared bool
 	content        []byte
-	layer          []byte // the compiled form, for RoleClosures
+	layer          []byte // becomes File.Layer
 	notices        []string
 }
 
@@ -103,6 +103,9 @@ func (s *Service) checkMap(ctx context.Context, table Table, publication *Public
 		checked.notices = append(checked.notices, "the name has the role roads, so its closures apply only to the routes that use it")
 	}
 	if checked.role == RoleRoads {
+		if !bytes.Equal(checked.content, layer.Content) && len(layer.Content) <= maxRoadsSize {
+			checked.layer = layer.Content
+		}
 		return checkSize("the compiled roads have", len(checked.content), maxRoadsSize, "cut the map with --bbox")
 	}
 	checked.layer = layer.Content
@@ -124,7 +127,7 @@ func checkSize(subject string, size, maxSize int, remedy string) error {
 // ReadRoads returns the published road layers, or none if one is unreadable: a closure far from the others may lie on that one.
 func (s *Service) ReadRoads(ctx context.Context, table Table) [][]byte {
 	files, listErr := table.ListLayers(RoleRoads)
-	roads, err := MapConcurrently(files, func(file File) ([]byte, error) { return s.ReadContent(ctx, file.Content) })
+	roads, err := MapConcurrently(files, func(file File) ([]byte, error) { return s.ReadContent(ctx, cmp.Or(file.Layer, file.Content)) })
 	if listErr != nil || err != nil {
 		return nil
 	}
