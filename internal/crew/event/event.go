@@ -83,6 +83,25 @@ func DeriveID(prefix string, value []byte) string {
 // Append stores value under id, unless id has another value, and reports whether id has this one.
 // After it has returned true, every Read and List finds the event.
 func (s *Store) Append(ctx context.Context, id string, value []byte) (isOwn bool, err error) {
+	_, isOwn, err = s.submitValue(ctx, id, value)
+	return isOwn, err
+}
+
+// Claim is Append for a caller that needs the value that id has afterwards.
+func (s *Store) Claim(ctx context.Context, id string, value []byte) (stored []byte, err error) {
+	saved, isOwn, err := s.submitValue(ctx, id, value)
+	if isOwn || err != nil {
+		return value, err
+	}
+	job := s.LoadOutput(ctx, id, saved)
+	stored, isKnown := job.GetValue()
+	if !isKnown {
+		return nil, makeTimeoutError()
+	}
+	return stored, nil
+}
+
+func (s *Store) submitValue(ctx context.Context, id string, value []byte) (_ *model.Answer, isOwn bool, _ error) {
 	submission, input := node.Submission{ID: id, Parameters: model.ParameterValues{Arguments: []string{string(value)}}}, []byte(nil)
 	if submission.Parameters.Validate() != nil {
 		submission, input = node.Submission{ID: id, Wait: commitTimeout}, value
@@ -90,11 +109,11 @@ func (s *Store) Append(ctx context.Context, id string, value []byte) (isOwn bool
 	saved, spec, err := s.SubmitJob(ctx, submission, recordProgram, input)
 	switch {
 	case err != nil || saved.Spec != spec:
-		return false, err
+		return saved, false, err
 	case input != nil && saved.Outcome == nil:
-		return false, makeTimeoutError()
+		return nil, false, makeTimeoutError()
 	}
-	return true, nil
+	return saved, true, nil
 }
 
 func makeTimeoutError() error { return &UnavailableError{model.Answer{Cause: model.CauseTimeout}} }

@@ -55,6 +55,13 @@ func (c *conversion) computeWeight() (weight int) {
 	return weight
 }
 
+func (c *conversion) findLastDay() (lastDay string) {
+	for day := range c.Parts {
+		lastDay = max(lastDay, day)
+	}
+	return lastDay
+}
+
 func describeSources(jobs []*legacy.Job) (part manifestPart) {
 	var keys []string
 	for _, job := range jobs {
@@ -141,6 +148,9 @@ func (s *Service) storeConversion(ctx context.Context) {
 		if converted.Action == resolver.ActionExpectSites && err == nil {
 			err = s.hintListedSites(ctx, converted.Sites)
 		}
+	}
+	if err == nil {
+		_, err = s.events.Append(ctx, lastOldDayHint, []byte(made.findLastDay()))
 	}
 	if err == nil {
 		_, _ = s.events.Append(ctx, made.id, encodeJSON(made.manifest))

@@ -11,7 +11,7 @@ import (
 
 // Get returns the state of the sheet of which job id is a file.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
-	loaded, err := s.loadWhole(ctx, makeSheetScope(id))
+	loaded, err := s.loadSheets(ctx, resolver.IndexQuery{IDs: []string{id}})
 	if err != nil {
 		return client.Sheet{}, err
 	}
@@ -22,42 +22,69 @@ func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
 	return state, nil
 }
 
+// plannedDecision is the result of a command. Without an event it changes nothing.
+type plannedDecision struct {
+	event *resolver.Event
+	after *snapshot
+	state client.Sheet
+}
+
 // Decide stores a decision about a sheet, and returns its new state. It stores nothing if the decision would not be in effect.
 func (s *Service) Decide(ctx context.Context, command resolver.Command) (client.Sheet, error) {
-	requested := makeSheetScope(command.ID)
+	query := resolver.IndexQuery{IDs: append([]string{command.ID}, command.OtherIDs...)}
 	if command.Action == resolver.ActionAssign && command.Day != client.NoDay {
 		if err := CheckDay(command.Day); err != nil {
 			return client.Sheet{}, err
 		}
-		requested.otherDay = command.Day
+		query.OtherDay = command.Day
 	}
-	loaded, err := s.loadWhole(ctx, requested)
+	loaded, err := s.loadSheets(ctx, query)
 	if err != nil {
 		return client.Sheet{}, err
 	}
+	planned, err := s.planDecision(ctx, loaded, command)
+	// The person may have seen a question or a decision in a sum, which the index lacks.
+	findsNoQuestion := planned.event == nil && command.Action == resolver.ActionConfirm && len(command.OtherIDs) == 0
+	if loaded.isIndexed && (err != nil || findsNoQuestion) {
+		if listed, listErr := s.listSheets(ctx, query); listErr == nil {
+			planned, err = s.planDecision(ctx, listed, command)
+		} else if planned.state.DecisionCount == 0 && err == nil {
+			err = listErr
+		}
+	}
+	if err != nil || planned.event == nil {
+		return planned.state, err
+	}
+	return planned.state, s.storeDecision(ctx, planned.after, planned.event)
+}
+
+func (s *Service) planDecision(ctx context.Context, loaded *snapshot, command resolver.Command) (planned plannedDecision, err error) {
 	command.ID, command.OtherIDs = loaded.FindFileID(command.ID), slices.Clone(command.OtherIDs)
 	for index, id := range command.OtherIDs {
 		command.OtherIDs[index] = loaded.FindFileID(id)
 		if err := s.addOtherProgram(ctx, &loaded, command.OtherIDs[index]); err != nil {
-			return client.Sheet{}, err
+			return planned, err
 		}
 	}
-	decision, err := loaded.MakeEvent(command)
-	if err != nil {
-		return client.Sheet{}, err
+	if planned.event, err = loaded.MakeEvent(command); err != nil {
+		return planned, err
 	}
-	if decision == nil {
-		return loaded.CheckEffect(command)
+	if planned.after = loaded; planned.event != nil {
+		planned.after = loaded.addEvents(planned.event)
 	}
-	state, err := loaded.addEvents(decision).CheckEffect(command)
-	if err != nil {
-		return state, err
+	planned.state, err = planned.after.CheckEffect(command)
+	return planned, err
+}
+
+// storeDecision writes the index first, so that every lookup finds a decision that is stored. after already has it.
+func (s *Service) storeDecision(ctx context.Context, after *snapshot, decision *resolver.Event) error {
+	id, _ := deriveEventID(decision)
+	entries := after.ListContentEntries(id, after.ListAffectedIDs(id)...)
+	if _, err := s.appendEntries(ctx, append(entries, after.ListIndexEntries(decision.Sheet)...)); err != nil {
+		return err
 	}
-	if requested.otherDay != "" {
-		s.claimSites(ctx, requested.otherDay, &state, nil)
-	}
-	_, err = s.appendEvent(ctx, decision)
-	return state, err
+	_, err := s.appendEvent(ctx, decision)
+	return err
 }
 
 // addOtherProgram adds the job id if loaded lacks it, as it does one of another program than tally that no event names yet.

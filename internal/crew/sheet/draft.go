@@ -80,13 +80,14 @@ func (s *Service) SendDraft(ctx context.Context, draft Draft, content []byte, wa
 		today, err = s.GetToday(ctx)
 		r.Event.Reason = keepFirstDay(today, r.Event.Day).Doubt
 	}
+	var target *snapshot
 	if err == nil {
-		_, _, err = r.prepare(ctx, false)
+		_, target, err = r.prepare(ctx, false)
 	}
 	if err != nil {
 		return "", client.Sheet{}, err
 	}
-	state, _, err := r.send(ctx)
+	state, _, err := r.send(ctx, target)
 	return r.ID, state, err
 }
 

@@ -246,8 +246,10 @@ func (s *script) changeMesh(verb, first string, rest []string) {
 		s.forked.Merge(s.mesh.Mesh)
 	case "switch":
 		s.forked, s.mesh.Mesh = s.mesh.Mesh, sheettest.NewMesh(s.forked).Mesh
+		s.forgetJobs()
 	case "merge":
 		s.mesh.Merge(s.forked)
+		s.mesh.Policy.Forks = append(s.mesh.Policy.Forks, model.ForkRecord{ID: uint64(len(s.mesh.Policy.Forks))})
 	case "recover":
 		s.mesh.Policy.AbandonedBefore += 100
 	case "block":
@@ -256,11 +258,20 @@ func (s *script) changeMesh(verb, first string, rest []string) {
 		for _, id := range s.mesh.ListIDs(first) {
 			s.mesh.DeleteJob(id)
 		}
+		s.forgetJobs()
 	case "lose_output":
 		saved, _ := s.mesh.Get(s.Context(), first, 0)
 		s.mesh.SetJob(first, saved.Spec, &model.Outcome{OutputRef: model.BlobRef{Size: 2 * model.MaxInlineSize}})
+		s.forgetJobs()
 	default:
 		s.Fatalf("unknown command %q", verb)
+	}
+}
+
+// forgetJobs follows a change of stored jobs that the view does not show.
+func (s *script) forgetJobs() {
+	for _, n := range s.nodes {
+		n.index.Store(nil)
 	}
 }
 
@@ -326,6 +337,7 @@ func (s *script) computeSum(scope string) string {
 	sum, failures, err := s.node.Sum(s.Context(), day, prefix)
 	s.requireNoError(err)
 	s.lastSum = sum
+	s.node.checkIndex(s.Context())
 	parts := []string{"0"}
 	if index := slices.IndexFunc(sum.Items, func(total client.Total) bool { return total.Item == "Rice" }); index >= 0 {
 		parts[0] = sum.Items[index].Quantity

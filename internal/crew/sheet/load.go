@@ -45,6 +45,8 @@ type snapshot struct {
 	*resolver.Resolution
 	failures []model.ShardFailure
 	days     dayIndex
+	// isIndexed means that it has only what the index has about a query.
+	isIndexed bool
 }
 
 // loader runs one load at a time, which bounds its memory. Requests that wait for the same scope share the next one.
@@ -161,8 +163,8 @@ func (s *Service) readScope(ctx context.Context, requested scope) (*snapshot, er
 			}
 		}
 		days.excluded = excluded
-		s.hints.setLastOldDay(current)
-		return &snapshot{records.parsed.Resolve(requested.prefix), failures, days}, err
+		s.hints.lastOldDay.Store(new(current.findLastDay()))
+		return &snapshot{Resolution: records.parsed.Resolve(requested.prefix), failures: failures, days: days}, err
 	}
 }
 

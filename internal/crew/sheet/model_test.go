@@ -269,12 +269,24 @@ func (c *crews) readSum(day string) *client.Sum {
 	return sum
 }
 
+// compareLookups reads the sheets of sum through a node that has not compared them with the index.
+func (c *crews) compareLookups(sum *client.Sum) {
+	for _, listed := range sum.Sheets {
+		if listed.Question != client.QuestionUnassigned {
+			if found, err := c.nodes[1].Get(c.Context(), listed.ID); err != nil || formatCheckKey(&found) != formatCheckKey(&listed) {
+				c.fail("Get returned %+v, %v; expected the state in the sum, %+v", found, err, listed)
+			}
+		}
+	}
+}
+
 // checkSums compares the totals with the model unless a sum reports something. It returns the unsettled sheets.
 func (c *crews) checkSums() (unsettled []client.Sheet) {
 	var sums []*client.Sum
 	isAwaiting := false
 	for _, day := range modelDays {
 		sums = append(sums, c.readSum(day))
+		c.compareLookups(sums[len(sums)-1])
 		isAwaiting = isAwaiting || sums[len(sums)-1].UnreachableDevices > 0
 		unsettled = append(unsettled, slices.DeleteFunc(slices.Clone(sums[len(sums)-1].Sheets), func(sheet client.Sheet) bool { return sheet.State.IsSettled() })...)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
-	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -20,17 +20,15 @@ import (
 const (
 	// outcomeTimeout bounds the wait for an outcome without which a request cannot continue.
 	outcomeTimeout = 10 * time.Second
-	// hintingTimeout is how long a node waits to claim the sites of a sheet whose sender has not waited for tally.
-	hintingTimeout = time.Minute
 )
 
 // sending is one call of Send or SendDraft.
 type sending struct {
 	*Service
 	Draft
-	content   []byte
-	arguments []string
-	wait      time.Duration
+	content []byte
+	reading template.Job
+	wait    time.Duration
 	// isDelayed means that the file has waited in an outbox or a client, and so may be older than any decision.
 	isDelayed bool
 }
@@ -56,12 +54,12 @@ func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (
 	}
 	if submission.Token == "" { // the same request runs again once its arguments or what it has seen have changed
 		tally, _ := s.tally.GetReference() // checkSize has read it
-		r.ID = r.ID[:len(r.ID)-tokenSize] + resolver.HashKey(slices.Concat([]string{r.ID, tally.Digest.String()}, r.arguments, r.Event.Seen)...)[:tokenSize]
+		r.ID = r.ID[:len(r.ID)-tokenSize] + resolver.HashKey(slices.Concat([]string{r.ID, tally.Digest.String()}, r.reading.Arguments, r.Event.Seen)...)[:tokenSize]
 	}
 	state := client.Sheet{Repeated: true}
 	if repeatedID != "" {
 		r.ID = repeatedID
-	} else if state, loaded, err = r.send(ctx); err != nil || submission.Replaces == "" || loaded == nil {
+	} else if state, loaded, err = r.send(ctx, loaded); err != nil || submission.Replaces == "" || loaded == nil {
 		return state, err
 	}
 	checked, err := loaded.CheckEffect(resolver.Command{Action: resolver.ActionSend, ID: r.ID, OtherIDs: []string{loaded.FindFileID(submission.Replaces)}})
@@ -86,7 +84,7 @@ func (s *Service) checkSize(content []byte) error {
 func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID string, loaded *snapshot, err error) {
 	read := template.Sheet{Content: r.content, Day: r.Event.Day, IsDelivery: r.Event.IsDelivery}
 	if r.Event.Sheet != "" {
-		if loaded, err = r.loadWhole(ctx, makeSheetScope(r.Event.Sheet)); err != nil {
+		if loaded, err = r.loadSheets(ctx, resolver.IndexQuery{IDs: []string{r.Event.Sheet}, Fingerprint: r.Event.Fingerprint}); err != nil {
 			return "", nil, err
 		}
 		r.Event.Sheet = loaded.FindFileID(r.Event.Sheet)
@@ -97,71 +95,108 @@ func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID strin
 	if !resolver.IsDay(read.Day) || r.Event.Reason != "" {
 		read.Day = ""
 	}
-	job, err := r.Templates.Prepare(ctx, read)
-	r.arguments = job.Arguments
+	r.reading, err = r.Templates.Prepare(ctx, read)
 	if err == nil && isChecked && loaded != nil {
 		if earlier := loaded.GetRecords().GetEvent(r.ID); earlier != nil { // a retry
 			return "", loaded, nil
 		}
-		repeatedID, err = loaded.PrepareCorrection(&r.Event, computeDigest(r.content), r.arguments, r.isDelayed)
+		repeatedID, err = loaded.PrepareCorrection(&r.Event, computeDigest(r.content), r.reading.Arguments, r.isDelayed)
 	}
 	return repeatedID, loaded, err
 }
 
-// send writes the one job of the sheet. It returns no snapshot if the hints have shown that the sheet has no question, or if it is pending.
-func (r *sending) send(ctx context.Context) (state client.Sheet, loaded *snapshot, err error) {
-	var isNewContent, hasSiteList, mayHaveOldSheets bool
-	var hints sync.WaitGroup
-	defer hints.Wait()
-	hints.Go(func() { isNewContent = r.claimHint(ctx, contentHintPrefix+r.Event.Fingerprint, r.ID) })
-	hints.Go(func() { hasSiteList, _ = r.hasHint(ctx, siteListHint) })
-	hints.Go(func() { mayHaveOldSheets = r.mayHaveOldSheets(ctx, r.Event.Day) })
+// send writes the one job of the sheet. target has the sheet that it corrects. It returns no snapshot if the job is pending.
+func (r *sending) send(ctx context.Context, target *snapshot) (state client.Sheet, loaded *snapshot, err error) {
+	found := r.startLookup(ctx, resolver.IndexQuery{IDs: []string{r.ID}})
+	defer found.hints.Wait()
+	found.isSending = true
+	ownEntry := resolver.IndexEntry{Key: resolver.FormatContentKey(r.Event.Fingerprint), Value: r.ID}
+	var concurrent sync.WaitGroup
+	defer concurrent.Wait()
+	if target != nil { // like a decision, a correction follows its entries
+		if found.lists, err = r.appendEntries(ctx, append(target.ListContentEntries(r.ID, r.Event.Sheet), ownEntry)); err != nil {
+			return state, nil, err
+		}
+	} else {
+		predicted := resolver.NewRecords()
+		predicted.AddJob(&resolver.Job{ID: r.ID, Sent: new(r.Event), Output: r.reading.Output, Stderr: r.reading.Stderr})
+		concurrent.Go(func() { _ = found.addOwnEntries(ctx, predicted.Resolve(""), ownEntry) })
+	}
 	saved, isNew, err := r.submitJob(ctx)
 	if err != nil {
 		return state, nil, err
 	}
 	r.noteSending()
-	var lateErr error
-	hints.Go(func() { lateErr = r.noteLateSheet(ctx, GetDay(r.ID)) })
-	state, report := r.describeAlone(ctx, saved)
-	if saved.Outcome == nil {
-		go r.claimWhenCommitted(context.WithoutCancel(ctx))
-	}
-	isAlone := r.Event.Sheet == "" && r.claimSites(ctx, r.Event.Day, &state, report.References)
-	hints.Wait()
-	isAlone = isAlone && report.EarlierDigest == 0 // the state of a running log depends on the sheets of earlier days
-	isAlone = isAlone && isNew && isNewContent && !mayHaveOldSheets && r.Event.Reason == "" && (!hasSiteList || r.areListed(ctx, state.Sites))
-	if isAlone || saved.Outcome == nil || lateErr != nil {
-		state.IsProvisional, state.Repeated = state.State == client.SheetCounted, !isNew
+	lateErr := r.noteLateSheet(ctx, GetDay(r.ID))
+	found.records.AddJob(r.getIndexCache().addJob(r.events.LoadOutput(ctx, r.ID, saved)))
+	alone := found.records.parsed.Clone().Resolve("")
+	if state, _ = alone.GetSheet(r.ID); saved.Outcome == nil || lateErr != nil {
+		state.Repeated = !isNew
 		return state, nil, lateErr
 	}
-	loaded, err = r.load(ctx, makeSheetScope(r.ID))
-	if err != nil {
-		return state, nil, err
+	concurrent.Wait()
+	isIndexed := target != nil || found.addOwnEntries(ctx, alone, ownEntry) == nil // makes no request if the prediction was right
+	isNewContent := found.lists[ownEntry.Key] != nil && found.lists[ownEntry.Key][0] == r.ID
+	if !isNew || !isNewContent { // later values may follow its own
+		clear(found.lists)
+	}
+	if isIndexed {
+		loaded = found.finish(ctx)
+	}
+	if loaded == nil {
+		if loaded, err = r.load(ctx, makeSheetScope(r.ID)); err != nil {
+			return state, nil, err
+		}
 	}
 	if _, isFound := loaded.GetSheet(r.ID); !isFound {
 		return state, nil, cmp.Or(event.ConvertFailures(loaded.failures), error(&UnavailableError{}))
 	}
+	if target != nil {
+		if _, err = r.appendEntries(ctx, loaded.ListIndexEntries(r.ID)); err != nil {
+			return state, nil, err
+		}
+	}
 	loaded, err = r.addAnswers(ctx, loaded, isNew, isNewContent)
-	state, _ = loaded.GetSheet(r.ID)
-	state.Repeated, state.IsProvisional = !isNew || loaded.IsCopy(r.ID), state.State == client.SheetCounted && len(loaded.failures) > 0
+	return r.describeSent(loaded, isNew), loaded, err
+}
+
+// addOwnEntries indexes the one sheet of alone, and meanwhile reads the other lists that it needs.
+func (l *lookup) addOwnEntries(ctx context.Context, alone *resolver.Resolution, ownEntry resolver.IndexEntry) error {
+	entries := slices.DeleteFunc(append([]resolver.IndexEntry{ownEntry}, alone.ListIndexEntries(ownEntry.Value)...), func(entry resolver.IndexEntry) bool {
+		return slices.Contains(l.lists[entry.Key], entry.Value)
+	})
+	keys := slices.DeleteFunc(alone.PlanReads(l.query, nil).Keys, func(key string) bool {
+		_, isRead := l.lists[key]
+		return isRead || slices.ContainsFunc(entries, func(entry resolver.IndexEntry) bool {
+			return entry.Key == key && entry.Value != resolver.ReferencesMark
+		})
+	})
+	var reading sync.WaitGroup
+	reading.Go(func() { _ = l.readLists(ctx, l.lists, keys[:min(len(keys), maxIndexRequests)], 2) }) // finish reads a missing one again
+	started, err := l.appendEntries(ctx, entries)
+	reading.Wait()
+	maps.Copy(l.lists, started)
+	return err
+}
+
+func (r *sending) describeSent(loaded *snapshot, isNew bool) client.Sheet {
+	state, _ := loaded.GetSheet(r.ID)
+	isAlone := loaded.isIndexed && len(loaded.GetRecords().ListEvents()) == 1
+	state.Repeated, state.IsProvisional = !isNew || loaded.IsCopy(r.ID), state.State == client.SheetCounted && (len(loaded.failures) > 0 || isAlone && isNew)
 	if r.Event.IsDelivery && state.Repeated && !state.IsDelivery && state.State == client.SheetCounted && state.Reason == "" {
 		state.Reason = "it was first sent as a stock count, and stays one until `ceres correct --add`"
 	}
 	if state.Repeated && state.IsDelivery && state.State == client.SheetCounted && state.Reason == "" && r.Event.Sheet == "" && isNew {
 		state.Reason = "if this is another delivery with the same rows, send it under another file name"
 	}
-	if r.Event.Sheet != "" && resolver.IsDay(state.Day) {
-		r.claimSites(ctx, state.Day, &state, report.References)
-	}
-	return state, loaded, err
+	return state
 }
 
 // submitJob reports whether this call has saved the job. It waits for the outcome if the request's effect depends on that.
 func (r *sending) submitJob(ctx context.Context) (_ *model.Answer, isNew bool, _ error) {
 	r.Event.RecoveryEpoch = uint64(r.device.GetView().Policy.AbandonedBefore)
 	submission := node.Submission{ID: r.ID, Wait: r.wait, FileName: r.Event.Name, Time: r.Event.Time}
-	submission.Parameters = model.ParameterValues{Arguments: r.arguments, Environment: map[string]string{eventVariable: string(encodeJSON(r.Event))}}
+	submission.Parameters = model.ParameterValues{Arguments: r.reading.Arguments, Environment: map[string]string{eventVariable: string(encodeJSON(r.Event))}}
 	if err := submission.Parameters.Validate(); err != nil {
 		return nil, false, newError(client.CodeInvalidRequest, "the sheet's name and the ID that it corrects are too long: %v", err)
 	}
@@ -181,24 +216,6 @@ func (r *sending) submitJob(ctx context.Context) (_ *model.Answer, isNew bool, _
 	return committed, saved.Spec == spec, err
 }
 
-// describeAlone returns the state that the sheet has without any other.
-func (r *sending) describeAlone(ctx context.Context, saved *model.Answer) (_ client.Sheet, report supply.Report) {
-	records := NewRecords(false)
-	records.AddJob(new(r.events.LoadOutput(ctx, r.ID, saved)))
-	state, _ := records.Resolve("").GetSheet(r.ID)
-	if saved.Outcome != nil {
-		report = supply.ParseReport(string(saved.Outcome.Stderr))
-	}
-	return state, report
-}
-
-func (r *sending) claimWhenCommitted(ctx context.Context) {
-	if saved, _ := r.events.ReadJob(ctx, r.ID, hintingTimeout); saved != nil && saved.Outcome != nil {
-		state, report := r.describeAlone(ctx, saved)
-		r.claimSites(ctx, r.Event.Day, &state, report.References)
-	}
-}
-
 // addAnswers stores what the request says about the sheets that it has found, each as an event of its own. Without one, the sum asks.
 func (r *sending) addAnswers(ctx context.Context, loaded *snapshot, isNew, isNewContent bool) (*snapshot, error) {
 	var err error
@@ -214,12 +231,13 @@ func (r *sending) addAnswers(ctx context.Context, loaded *snapshot, isNew, isNew
 
 // applyEvents stores events, and returns loaded with them.
 func (s *Service) applyEvents(ctx context.Context, loaded *snapshot, events ...*resolver.Event) (*snapshot, error) {
+	after := loaded.addEvents(events...)
 	for _, added := range events {
-		if _, err := s.appendEvent(ctx, added); err != nil {
+		if err := s.storeDecision(ctx, after, added); err != nil {
 			return loaded, err
 		}
 	}
-	return loaded.addEvents(events...), nil
+	return after, nil
 }
 
 // addEvents returns the snapshot as it would be with events.
@@ -232,5 +250,5 @@ func (c *snapshot) addEvents(events ...*resolver.Event) *snapshot {
 		id, _ := deriveEventID(added)
 		records.AddEvent(id, *added)
 	}
-	return &snapshot{records.Resolve(""), c.failures, c.days}
+	return &snapshot{records.Resolve(""), c.failures, c.days, c.isIndexed}
 }

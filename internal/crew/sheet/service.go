@@ -65,11 +65,13 @@ type Service struct {
 	// wakeups makes Run look for work.
 	wakeups chan struct{}
 
-	clock     clockCheck
-	sender    senderState
-	loader    loader
-	summaries summaryCache
-	hints     hintCache
+	clock       clockCheck
+	sender      senderState
+	loader      loader
+	summaries   summaryCache
+	hints       hintCache
+	index       atomic.Pointer[indexCache]
+	indexChecks indexChecks
 	// conversion is the latest that this process has made, and unstoredConversion the same until Run has stored it.
 	conversion, unstoredConversion atomic.Pointer[conversion]
 }
@@ -161,11 +163,15 @@ func (s *Service) Run(ctx context.Context) {
 		if !s.updateSender(ctx) {
 			delay = retryInterval
 		}
-		if (s.unstoredConversion.Load() != nil || s.summaries.hasRequest()) && !s.device.GetStatus().IsGuest && isStoring.CompareAndSwap(false, true) {
+		s.requestHourlySummaries(ctx)
+		hasWork := s.unstoredConversion.Load() != nil || s.summaries.hasRequest() || s.indexChecks.hasRequest()
+		if hasWork && !s.device.GetStatus().IsGuest && isStoring.CompareAndSwap(false, true) {
 			storing.Go(func() {
+				defer s.Wake() // the listing may have made a conversion
 				defer isStoring.Store(false)
 				ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 				defer cancel()
+				s.checkIndex(ctx)
 				s.storeConversion(ctx)
 				s.storeSummaries(ctx)
 			})

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
@@ -99,9 +100,9 @@ func (s *Service) indexDays(records *Records, conversionID string) dayIndex {
 	for day := range index.groups {
 		days[day] = true
 	}
-	policy := s.device.GetView().Policy
+	generation := s.getGeneration()
 	for day := range days {
-		keys := []string{conversionID, fmt.Sprint(policy.TrustedBefore, policy.AbandonedBefore, len(policy.Forks))}
+		keys := []string{conversionID, generation}
 		for _, member := range index.getGroup(day) {
 			keys = append(keys, changeIDs[member]...)
 		}
@@ -133,6 +134,8 @@ type summaryCache struct {
 	byDay map[string]cachedSummary
 	// requestedDay is that of a sum that has listed days that should have summaries.
 	requestedDay string
+	// checkedHour is that of the latest request without a sum. Only Run uses it.
+	checkedHour  time.Time
 	changeCounts sync.Map // from a day to the number of its changes that this node knows
 }
 
@@ -217,6 +220,20 @@ func (s *Service) requestSummaries(ctx context.Context, day string, loaded *snap
 		defer s.summaries.mutex.Unlock()
 		s.summaries.requestedDay = day
 		s.Wake()
+	}
+}
+
+// requestHourlySummaries lets one member store conversions and summaries before a sum needs them.
+func (s *Service) requestHourlySummaries(ctx context.Context) {
+	now := s.getTimeInKnownZone().Add(-maxClockSkew)
+	hour := time.Date(now.Year(), now.Month(), now.Day(), now.Hour(), 0, 0, 0, time.UTC)
+	if hour.Equal(s.summaries.checkedHour) || !s.device.GetStatus().HasMajority || !s.isFirstMember() {
+		return
+	}
+	if s.sender.get().IsAwaited || s.sender.isMeshInUse.Load() || s.findLastOldDay(ctx) != "" {
+		s.summaries.mutex.Lock()
+		defer s.summaries.mutex.Unlock()
+		s.summaries.requestedDay, s.summaries.checkedHour = formatDate(now), hour
 	}
 }
 

@@ -14,11 +14,11 @@ const ReceiptPrefix = "receipt:"
 func (r Report) HasOtherReferences(other Report) bool {
 	otherNumbers := make([]string, len(other.References))
 	for index, reference := range other.References {
-		otherNumbers[index] = joinNumbers(reference)
+		otherNumbers[index] = JoinNumbers(reference)
 	}
 	isReceipt := func(reference string) bool { return strings.HasPrefix(reference, ReceiptPrefix) }
 	for _, reference := range r.References {
-		numbers := joinNumbers(reference)
+		numbers := JoinNumbers(reference)
 		if slices.ContainsFunc(otherNumbers, func(text string) bool {
 			return strings.Contains(text, numbers) ||
 				strings.Contains(numbers, text)
@@ -30,8 +30,8 @@ func (r Report) HasOtherReferences(other Report) bool {
 	return len(r.References) > 0 && len(other.References) > 0
 }
 
-// joinNumbers returns "-2027-17-" for "wb2027-17". A reference without a number stands for itself.
-func joinNumbers(reference string) string {
+// JoinNumbers returns "-2027-17-" for "wb2027-17". A reference without a number stands for itself.
+func JoinNumbers(reference string) string {
 	numbers := strings.FieldsFunc(reference, func(character rune) bool { return character < '0' || character > '9' })
 	return "-" + cmp.Or(strings.Join(numbers, "-"), reference) + "-"
 }

@@ -33,6 +33,7 @@ type Mesh struct {
 	programs     map[model.Digest]model.BlobRef
 	jobs         map[string]model.Answer
 	listingCount int
+	requestCount int
 }
 
 // NewMesh returns a mesh without jobs.
@@ -63,6 +64,7 @@ func (m *Mesh) answerRequest(id string, apply func() model.Answer) model.Answer 
 		return model.Answer{Cause: model.CauseTimeout}
 	}
 	m.mutex.Lock()
+	m.requestCount++
 	answer := apply()
 	m.mutex.Unlock()
 	if m.Intercept != nil && !m.Intercept() {
@@ -142,6 +144,13 @@ func (m *Mesh) CountListings() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.listingCount
+}
+
+// CountRequests returns the number of submissions and reads of single jobs.
+func (m *Mesh) CountRequests() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.requestCount
 }
 
 // Merge adds the jobs of other whose IDs are free, as the winner of a fork does.
