@@ -11,5 +11,5 @@
 //   - tally/ceres/summary/, tally/ceres/change/, ceres/summary/: What other days need of a large past day (summaries.go).
 //   - tally/ceres/converted/, .../ceres/part/: The events into which the records of earlier releases were converted (conversion.go).
 //   - ceres/hint/sender/: Which device has the eight digits of a sender (claims.go).
-//   - ceres/hint/: Whether a site or a file is known, so that a sender need not list its day (hints.go). No sum reads them.
+//   - ceres/hint/: The index through which a request about one sheet avoids a listing (index.go, lookup.go, hints.go). No sum reads it.
 package sheet
