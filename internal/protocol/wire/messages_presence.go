@@ -70,7 +70,8 @@ type SiteCount struct {
 func (m *SiteCount) code(c *coder) {
 	codeRandomUint(c, &m.ID)
 	packed := uint32(m.Count)<<1 | uint32(packFlags([]*bool{&m.HasCatalogChange}))
-	if codeUint(c, &packed); c.isDecoding {
+	codeUint(c, &packed)
+	if c.isDecoding {
 		m.Count, m.HasCatalogChange = uint16(packed>>1), packed&1 != 0
 	}
 }
