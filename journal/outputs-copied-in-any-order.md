@@ -53,11 +53,28 @@ The same scenario, with a rewritten benchmark, so only these rows compare with e
 | Only its larger initial window | 12.6 | 11.6 | 5.5 | 6.2 | 11.5 | 10.3 |
 | Weighted shares of the queue, with an inherited window (committed and reverted) | 12.7 | 11.2 | 5.0 | 5.9 | 11.9 | 8.3 |
 
-The peak of unfinished data fell from 2.5 to 4.0 MiB to 1.4 to 2.4 MiB, over 40 seeds. Two of them exceed 2 MiB, so `TestParallelCopiesLeaveUnderTwoOutputsUnfinished` allows that in two of its ten. `TestKnownBugLostChunkLeavesOverTwoOutputsUnfinished` keeps the limit for every seed. The table of real nodes above was not measured again.
+The peak of unfinished data fell from 2.5 to 4.0 MiB to 1.4 to 2.4 MiB, over 40 seeds. Two of them exceed 2 MiB; [see below](#the-last-runs-above-two-outputs). The table of real nodes above was not measured again.
 
 A foreground upload beside the whole shared window took up to 2.2 s instead of 1.5, so background uploads then get half of it.
 
 **Cost.** 8% fewer copies where the uplink is four times as fast as the receivers. The uplink's mean queue is 17 ms instead of 12, and the peak at a receiver of 2 Mbit/s 0.4 s instead of 0.1. Letting the next upload grow faster queued up to 1 s there, and was dropped.
+
+## The last runs above two outputs
+
+One run in 17 still left over 2 MiB unfinished, which was blamed on a lost last chunk. Traces of the windows showed that as the smaller of two causes:
+
+- **A startup that ended by mistake.** An upload that begins behind the shared queue has part of it in its base delay, and reports no queue. The first upload then takes all of that queue for its own, halves its window, and grows by a few chunks per round trip while later ones overtake it. Once the shared controller has seen a queue, 12 ms of an upload's own delay are now ignored.
+- **Losses at the end of a stream.** No later chunk reveals them, so they waited 150 to 400 ms for a timeout. A chunk that the end has overtaken is now sent again after the reordering window, and a background upload sends its last chunk, and retransmissions after it, twice.
+
+| Change | Seeds above 2 MiB | Highest peak, KiB |
+| --- | --- | --- |
+| None | 12 of 200 | 2,420 |
+| Ignore the delay of uploads that only probe (my first guess) | 46 of 400 | 2,525 |
+| The tolerance alone, at 6 ms; at 12 ms | 8; 4 of 400 | 2,330; 2,337 |
+| The end of a stream alone | 7 of 200 | 2,236 |
+| **Both** | **0 of 600** | 1,963 |
+
+That is no proof for every seed. In the six cases of the table above (three seeds each), the complete blobs went from 14.5, 11.7, 6.2, 6.0, 13.0 and 12.3 to 14.7, 11.4, 6.2, 7.2, 13.1 and 12.1. The cost is at slow receivers: their peak queue rose from 0.31 to 0.47 s, and four of them at 2 Mbit/s finish after a median of 6.3 s instead of 6.1. A tolerance that always applies took up to 8.8 s there, against 7.6.
 
 ## The rarest first under churn
 

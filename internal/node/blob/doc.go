@@ -113,7 +113,7 @@
 // bottleneck pause briefly, so that a new one can measure the empty path.
 //
 // Large background uploads also share one window, which they take in the order of the queue. If the uplink
-// is the bottleneck, they therefore finish one after another, and a holder's loss usually wastes under two.
+// is the bottleneck, they therefore finish one after another, and a holder's loss wastes under two.
 // Beside a large foreground upload they get half of that window.
 //
 // Small blobs end before that control converges. Those to one receiver share a window, which shrinks

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // startBackgroundFetches makes receiver fetch count new blobs of 1 MiB from origin.
@@ -99,34 +98,22 @@ func TestOriginSendsTheRarestBlobsFirst(t *testing.T) {
 const maxUnfinishedSize = 2 << 20
 
 // An origin that is destroyed loses its unfinished uploads. With one at a time, that is under two blobs, retransmissions included.
-// A lost last chunk lets the next upload catch up in about one run of 20. With equal shares, every run exceeds the limit.
+// With equal shares, every seed exceeds the limit. Without the recovery of a stream's last chunks, one in 80 does.
 func TestParallelCopiesLeaveUnderTwoOutputsUnfinished(t *testing.T) {
-	const seedCount, maxExcessCount = 10, 2
-	var excessSizes []uint64
-	for seed := range uint64(seedCount) {
-		synctest.Test(t, func(t *testing.T) {
-			if size := measurePeakUnfinishedSize(newTestNetwork(t, 9, fieldLink, seed)); size > maxUnfinishedSize {
-				excessSizes = append(excessSizes, size)
-			}
+	seedCount := uint64(200)
+	if testing.Short() {
+		seedCount = 25
+	}
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				if size := measurePeakUnfinishedSize(newTestNetwork(t, 9, fieldLink, seed)); size > maxUnfinishedSize {
+					t.Errorf("%d sent bytes belong to no stored blob; expected at most %d", size, maxUnfinishedSize)
+				}
+			})
 		})
 	}
-	if len(excessSizes) > maxExcessCount {
-		t.Errorf("in %d of %d runs, over %d sent bytes belonged to no stored blob: %v", len(excessSizes), seedCount, maxUnfinishedSize, excessSizes)
-	}
-}
-
-// The limit should hold on every seed. The search ends at the first that exceeds it.
-func TestKnownBugLostChunkLeavesOverTwoOutputsUnfinished(t *testing.T) {
-	const seedCount = 200
-	var violation error
-	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
-		synctest.Test(t, func(t *testing.T) {
-			if size := measurePeakUnfinishedSize(newTestNetwork(t, 9, fieldLink, seed)); size > maxUnfinishedSize {
-				violation = fmt.Errorf("seed %d: %d sent bytes belong to no stored blob; expected at most %d", seed, size, maxUnfinishedSize)
-			}
-		})
-	}
-	knownbug.Expect(t, violation)
 }
 
 // measurePeakUnfinishedSize has each other device fetch one blob from devices[0].

@@ -14,6 +14,9 @@ const (
 	probeWindowDivisor = 128
 	// ownQueueFactor lets an upload's own controller tolerate the error of the difference of two delays.
 	ownQueueFactor = 2
+	// Once the shared links have shown a queue, another upload's base delay may hide ownDelayTolerance of it. Taking that for an
+	// upload's own would end its startup with a small window, and let the later uploads overtake it.
+	ownDelayTolerance = startupQueueDelay
 	// Chunks that leave within the round trip divided by simultaneityDivisor meet the same shared queue.
 	simultaneityDivisor = 8
 	delayHistoryLength  = 256
@@ -46,8 +49,11 @@ func (w *sharedWindow) handleFeedback(u *upload, f feedback) {
 	w.samples[w.sampleCount%delayHistoryLength] = delaySample{u.key, f.sentAt, u.latestQueueDelay}
 	w.sampleCount++
 
-	ownFeedback := f
-	ownFeedback.minDelay, ownFeedback.queueShare = own.baseDelay.value+makeTimestamp(u.ownQueueDelay), ownQueueFactor*f.queueShare
+	ownFeedback, ownDelay := f, u.ownQueueDelay
+	if w.uploadCount > 1 && w.controller.hasLeftStartup {
+		ownDelay = max(0, ownDelay-ownDelayTolerance)
+	}
+	ownFeedback.minDelay, ownFeedback.queueShare = own.baseDelay.value+makeTimestamp(ownDelay), ownQueueFactor*f.queueShare
 	// A window that earlier uploads keep from filling is untested. It must not grow, and has caused no queue that could end its startup.
 	if len(u.inFlight)+f.ackedCount < int(own.window/2) {
 		own.isWindowLimited = false

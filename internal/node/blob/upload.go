@@ -72,6 +72,7 @@ type upload struct {
 	nextSendTime       time.Duration // set by pacing and by probeBaseDelay
 	isPaced            bool          // has chunks to send at nextSendTime
 	timerStart         time.Duration // of the retransmission timer
+	ackedSentAt        time.Duration // when the latest acknowledged chunk was sent
 	timeoutCount       int           // consecutive retransmission timeouts
 	chunksSinceAckNow  int
 	// With usesSharedWindow, latestQueueDelay is that of the latest acknowledged chunk. The other uploads have not had ownQueueDelay of it.
@@ -229,7 +230,7 @@ func (e *Exchange) processAck(u *upload, message *request) {
 		return true
 	})
 	if hasSample {
-		u.timerStart, u.timeoutCount = now, 0
+		u.timerStart, u.ackedSentAt, u.timeoutCount = now, f.sentAt, 0
 		u.path.addSample(f)
 		if u.usesSharedWindow() {
 			e.sharedWindow.handleFeedback(u, f)
@@ -242,9 +243,19 @@ func (e *Exchange) processAck(u *upload, message *request) {
 	}
 }
 
+// isOvertaken reports whether the end of a large stream has arrived, and a chunk that left no earlier than sent.
+// Timestamps on the wire are rounded to microseconds.
+func (u *upload) isOvertaken(sent sentChunk) bool {
+	return getSizeClass(u.ref) == 1 && sent.sentAt <= u.ackedSentAt+time.Microsecond && u.acked.has(countChunks(u.streamID.size)-1)
+}
+
 func (u *upload) getRetransmitDeadline() time.Duration {
 	if len(u.inFlight) == 0 {
 		return noDeadline
+	}
+	if u.isOvertaken(u.inFlight[0]) {
+		// At the end of a stream, no much later chunk reveals the loss.
+		return u.timerStart + u.controller.roundTrip.getReorderWindow() + maxAckDelay
 	}
 	timeout := u.controller.roundTrip.getRetransmitTimeout()
 	if u.path.roundTrip.smoothed != 0 {
@@ -256,6 +267,12 @@ func (u *upload) getRetransmitDeadline() time.Duration {
 // handleTimeout first retransmits a few chunks, whose acknowledgement reveals
 // any other loss. A second timeout means that the path is down.
 func (u *upload) handleTimeout(now time.Duration) {
+	if u.isOvertaken(u.inFlight[0]) {
+		for ; len(u.inFlight) > 0 && u.isOvertaken(u.inFlight[0]); u.inFlight = u.inFlight[1:] {
+			u.covered.remove(u.inFlight[0].index)
+		}
+		return
+	}
 	lostCount := min(minFlightSize, len(u.inFlight))
 	if u.timeoutCount > 0 {
 		lostCount = len(u.inFlight)
@@ -396,6 +413,12 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 		u.nextSendTime = max(u.nextSendTime, e.now-pacingQuantum) + time.Duration(count)*interval
 		if err := e.sendRun(u, source, first, count); err != nil {
 			return err
+		}
+		// Only a timeout would reveal the loss of the last chunk, or of a retransmission after it.
+		if u.usesSharedWindow() && u.covered.has(countChunks(source.id.size)-1) {
+			if err := e.sendRun(u, source, first+count-1, 1); err != nil {
+				return err
+			}
 		}
 	}
 }
