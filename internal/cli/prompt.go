@@ -135,7 +135,7 @@ func (f *answerFlag) addAnswers(ctx context.Context, prompter *prompter, input [
 	}
 	for _, answer := range f.Answers {
 		key, value, hasValue := strings.Cut(answer, "=")
-		if !hasValue || strings.Contains(answer, ",") {
+		if !hasValue || strings.Contains(key, ",") {
 			return nil, newUsageError("--answer is %q; expected one KEY=VALUE", answer)
 		}
 		options.Answers[key] = value
