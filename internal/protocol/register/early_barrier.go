@@ -55,11 +55,17 @@ func (p *Proposal) renewEarlyBarrier() {
 		p.early = earlyBarrier{requestedAt: now, succeededAt: p.env.Now(), hasResult: true}
 		// A barrier with a quorum of one succeeds within the step, so its renewals would never end.
 		needsRoundTrip := p.env.View.GetBarrierQuorumSize() > 1
-		if p.done == nil && needsRoundTrip && p.env.Now()-p.startedAt < maxBarrierRenewalTime && !p.env.IsCongested() {
+		if p.needsLaterBarrier() && needsRoundTrip && p.env.Now()-p.startedAt < maxBarrierRenewalTime && !p.env.IsCongested() {
 			p.renewEarlyBarrier()
 		}
 		p.checkWrites()
 	})
+}
+
+// needsLaterBarrier reports whether a majority will accept the Done too late for a barrier that has just succeeded.
+// Behind a satellite, the first barrier succeeds just after that write has started.
+func (p *Proposal) needsLaterBarrier() bool {
+	return p.done == nil || !p.group.IsMajority(p.done.accepted) && !p.early.isFreshAt(p.done.startedAt+p.env.RoundTrip.GetMean())
 }
 
 func (w *write) isConfirmedByEarlyBarrier() bool {

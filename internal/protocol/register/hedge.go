@@ -50,7 +50,7 @@ func (w *write) advanceHedge(missing model.GroupMask) bool {
 	}
 	// More than the spare witnesses may be in a distant site, while a barrier needs only a majority.
 	roundTrip := &w.env.RoundTrip
-	return !w.env.Congestion.HasSites || roundTrip.GetTimeout()-roundTrip.GetMean() < maxRoundTripSpread
+	return !w.env.Congestion.HasSites || w.env.Self.IsRemote || roundTrip.GetTimeout()-roundTrip.GetMean() < maxRoundTripSpread
 }
 
 // awaitsMarkedWitnesses reports whether a requested mark on one of positions needs a witness with a site mark, which is probably dead.
