@@ -59,8 +59,9 @@ type Layout struct {
 	once   sync.Once
 	sorted []localMember
 
-	sitesOnce sync.Once
-	sites     []Site
+	sitesOnce      sync.Once
+	sites          []Site
+	medianSiteSize int
 }
 
 func compareLocalMembers(left, right localMember) int {

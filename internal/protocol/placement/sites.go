@@ -53,8 +53,31 @@ func (v *View) ListSites() []Site {
 				l.sites = append(l.sites, *sites[id])
 			}
 		}
+		l.medianSiteSize = computeMedianSize(l.sites, v.PresentCount)
 	})
 	return l.sites
+}
+
+func computeMedianSize(sites []Site, memberCount int) int {
+	sizes := make([]int, len(sites))
+	for index, site := range sites {
+		sizes[index] = len(site.Members)
+	}
+	slices.Sort(sizes)
+	count := 0
+	for _, size := range sizes {
+		count += size
+		if 2*count >= memberCount {
+			return size
+		}
+	}
+	return 0
+}
+
+// GetMedianSiteSize returns the least size that the sites of half of the present members do not exceed.
+func (v *View) GetMedianSiteSize() int {
+	v.ListSites()
+	return v.layout.medianSiteSize
 }
 
 // FindSite returns the site with id, or nil if it has no present member.

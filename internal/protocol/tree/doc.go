@@ -8,6 +8,7 @@
 //
 // A subtree has up to 2√N members with neighboring addresses, so a call crosses a site's
 // backhaul once per subtree. It has at most 64, which makes each set of replies one integer.
+// Beyond 48 subtrees, the first transmission goes through about √S of the S relays, the delegates, to the others.
 // A flat view has one subtree and no relay.
 //
 // # States

@@ -34,6 +34,13 @@ func (t *Tree) HandleRequest(from *model.Peer, request *wire.RoundRequest) {
 	if t.env.SelfIndex < 0 {
 		return
 	}
+	if len(request.Relays) > 0 {
+		delegated := *request
+		if from, delegated.Forward = t.acceptDelegation(request); from == nil {
+			return
+		}
+		request = &delegated
+	}
 	subtree, bit := t.locateMember(t.env.SelfIndex)
 	forward := request.Forward & t.getSubtreeMask(subtree) &^ bit
 	if forward == 0 {

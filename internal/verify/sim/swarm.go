@@ -162,6 +162,7 @@ func (w *swarm) drawTuning() {
 	tuning.BarrierPollShare = drawChoice(random, 0.1, 0.6, 1)
 	tuning.MaxPollSize = drawChoice(random, 8, 256, 256)
 	tuning.MaxPolledSites = [...]int{tuning.MaxPolledSites, tuning.MaxPolledSites, tuning.MaxPolledSites, 2}[w.options.Seed%4]
+	tuning.MaxDirectSubtrees = [...]int{tuning.MaxDirectSubtrees, 1, tuning.MaxDirectSubtrees, tuning.MaxDirectSubtrees, tuning.MaxDirectSubtrees}[w.options.Seed%5]
 	tuning.RatePerPoller = drawChoice(random, tuning.RatePerPoller, 0.1)
 	tuning.PollInterval, tuning.IdlePollInterval = tuning.BarrierInterval/2, tuning.BarrierInterval
 	tuning.PollIntervalPerSite, tuning.LocalPollInterval = tuning.BarrierInterval/8, tuning.BarrierInterval
