@@ -9,6 +9,7 @@ var (
 	PollStartsAfterRequest   = defineRule("B3-poll-starts-after-request")
 	SiteCountStartsAfterPoll = defineRule("B3-site-count-starts-after-poll")
 	SiteCountsOnce           = defineRule("B3-site-counts-once")
+	SiteSampleNeedsMargin    = defineRule("B3-site-sample-needs-margin")
 	SiteMarksNeedBarrier     = defineRule("B4-site-marks-need-barrier")
 	SiteMarksEndWithEpoch    = defineRule("B4-site-marks-end-with-epoch")
 

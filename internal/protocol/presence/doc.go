@@ -8,6 +8,7 @@
 // catalog_poll.go lets a device poll for itself, to read the catalog in one round trip (N2).
 // client.go sends a device's requests, and poller.go answers them; standby.go replaces one that fails.
 // plan.go computes the size of the sample and the number of replies that it needs, and sample.go draws and
-// counts it. With sites, site_poll.go adds up the counts that site_counter.go takes in each site, and
+// counts it. With sites, site_poll.go adds up the counts that site_counter.go takes in each site.
+// site_plan.go lets large sites count only a sample.
 // site_monitor.go notices a site that is silent.
 package presence

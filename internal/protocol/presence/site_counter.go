@@ -23,6 +23,7 @@ type siteRequest struct {
 type localPoll struct {
 	sample
 	expectedCount int
+	isSampled     bool
 	requests      []siteRequest
 }
 
@@ -79,21 +80,36 @@ func (c *siteCounter) startPolls() {
 	c.requests = slices.DeleteFunc(c.requests, c.isViewInstalled)
 }
 
+// startPoll starts one exact count for the requests of view, and one sample of each requested size.
 func (c *siteCounter) startPoll(view *placement.View) {
-	started := &localPoll{}
+	var polls []*localPoll
 	for _, waiting := range c.requests {
-		if waiting.Epoch == view.Epoch {
-			started.requests, started.expectedCount = append(started.requests, waiting), max(started.expectedCount, int(waiting.ExpectedCount))
+		if waiting.Epoch != view.Epoch {
+			continue
 		}
+		index := slices.IndexFunc(polls, func(other *localPoll) bool {
+			return other.isSampled == waiting.IsSampled && (!other.isSampled || other.expectedCount == int(waiting.ExpectedCount))
+		})
+		if index < 0 {
+			index, polls = len(polls), append(polls, &localPoll{isSampled: waiting.IsSampled})
+		}
+		shared := polls[index]
+		shared.requests, shared.expectedCount = append(shared.requests, waiting), max(shared.expectedCount, int(waiting.ExpectedCount))
 	}
 	site := view.FindSiteOfDevice(c.env.Self.Device)
-	if site == nil || len(started.requests) == 0 {
+	if site == nil {
 		return
 	}
-	started.sample = c.makeSample(view)
-	started.awaited = c.drawMembers(slices.Clone(site.Members), min(len(site.Members), addSpares(started.expectedCount)))
-	c.polls = append(c.polls[max(0, len(c.polls)+1-maxPolls):], started)
-	c.sendPoll(&started.sample)
+	for _, started := range polls {
+		size := addSpares(started.expectedCount)
+		if started.isSampled {
+			size = started.expectedCount
+		}
+		started.sample = c.makeSample(view)
+		started.awaited = c.drawMembers(slices.Clone(site.Members), min(len(site.Members), size))
+		c.polls = append(c.polls[max(0, len(c.polls)+1-maxPolls):], started)
+		c.sendPoll(&started.sample)
+	}
 }
 
 func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply, hasCatalogChange bool) {
@@ -106,7 +122,12 @@ func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply, h
 		c.latency.AddSample(c.env.Now() - answered.startedAt)
 	}
 	if answered.replyCount < answered.expectedCount {
-		c.env.AdvanceTimer(&answered.timer, c.latency.GetTimeout(), func() { c.sendCounts(answered) })
+		c.env.AdvanceTimer(&answered.timer, c.latency.GetTimeout(), func() {
+			c.sendCounts(answered)
+			if answered.isSampled {
+				answered.requests = nil // A poller uses only the first count of a sample.
+			}
+		})
 		return
 	}
 	answered.timer.Stop()

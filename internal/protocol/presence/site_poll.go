@@ -66,6 +66,9 @@ func (p *Presence) countSpareMembers(own *placement.Site) int {
 func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
 	view, isRepeat := started.view, len(started.requests) == 0
 	started.requiredCount, started.siteCounts = getQuorumSize(p.getPollCount()), make(map[model.SiteID]int)
+	if planned := p.getSitePlan(); planned.fraction > 0 && !isRepeat {
+		started.sitePlan = planned
+	}
 	reliableCount, send := p.countPopulation()-p.countSpareMembers(own), p.env.Send
 	if isRepeat || reliableCount < started.requiredCount {
 		reliableCount, send = started.requiredCount, p.env.SendRedundantly
@@ -79,12 +82,16 @@ func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
 			continue
 		}
 		message := &wire.SitePoll{ID: started.id, Epoch: view.Epoch, ExpectedCount: uint16((size*started.requiredCount + reliableCount - 1) / reliableCount)}
+		if started.sitePlan.fraction > 0 {
+			message.ExpectedCount, message.IsSampled = uint16(started.sitePlan.getSampleSize(len(site.Members))), true
+		}
 		first, standby := p.findPollerPair(site.Members)
 		if site.ID == own.ID {
 			first = p.env.Self
 		}
 		send(&first.Peer, message)
-		if site.ID != own.ID && (isRepeat || p.monitor.isOverdue(site.ID)) {
+		// The better of two samples is no random sample.
+		if site.ID != own.ID && (isRepeat || p.monitor.isOverdue(site.ID)) && !message.IsSampled {
 			p.env.Send(&standby.Peer, message)
 		}
 	}
@@ -97,7 +104,7 @@ func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
 	})
 }
 
-// handleSiteCount also credits the count to the earlier polls of the same view, because it follows their requests too.
+// handleSiteCount also credits an exact count to the earlier exact polls of the same view, because it follows their requests too.
 func (p *poller) handleSiteCount(from *model.Peer, reply *wire.SiteCount) {
 	index := slices.IndexFunc(p.polls, func(other *poll) bool { return other.id == reply.ID })
 	if index < 0 {
@@ -109,19 +116,39 @@ func (p *poller) handleSiteCount(from *model.Peer, reply *wire.SiteCount) {
 		return
 	}
 	p.monitor.recordCount(site.ID, p.env.Now()-p.polls[index].startedAt)
+	if answered := p.polls[index]; answered.sitePlan.fraction > 0 {
+		if _, isCounted := answered.siteCounts[site.ID]; !isCounted {
+			p.addSiteCount(index, site.ID, answered.sitePlan.weighReplies(int(reply.Count), len(site.Members)), reply)
+		}
+		return
+	}
 	for ; index >= 0 && p.polls[index].view == view && p.polls[index].siteCounts != nil; index-- {
-		answered := p.polls[index]
-		addedCount := max(0, int(reply.Count)-answered.siteCounts[site.ID])
+		addedCount := max(0, int(reply.Count)-p.polls[index].siteCounts[site.ID])
 		if mutation.IsRemoved(mutation.SiteCountsOnce) {
 			addedCount = int(reply.Count)
 		}
-		answered.siteCounts[site.ID] += addedCount
-		answered.replyCount += addedCount
-		answered.hasCatalogChange = answered.hasCatalogChange || reply.HasCatalogChange
-		if !answered.isFinished && answered.replyCount >= answered.requiredCount {
-			p.latency.AddSample(p.env.Now() - answered.startedAt)
-			p.sendResults(p.polls[:index+1])
-			p.monitor.recordMajority(answered)
+		if p.polls[index].sitePlan.fraction == 0 {
+			p.addSiteCount(index, site.ID, addedCount, reply)
 		}
 	}
+}
+
+func (p *poller) addSiteCount(index int, site model.SiteID, addedCount int, reply *wire.SiteCount) {
+	answered := p.polls[index]
+	answered.siteCounts[site] += addedCount
+	answered.replyCount += addedCount
+	answered.hasCatalogChange = answered.hasCatalogChange || reply.HasCatalogChange
+	requiredCount := max(answered.requiredCount, answered.sitePlan.requiredCount)
+	if mutation.IsRemoved(mutation.SiteSampleNeedsMargin) {
+		requiredCount = answered.requiredCount
+	}
+	if answered.isFinished || answered.replyCount < requiredCount {
+		return
+	}
+	if answered.sitePlan.fraction > 0 {
+		p.SampledPollCount++
+	}
+	p.latency.AddSample(p.env.Now() - answered.startedAt)
+	p.sendResults(p.polls[:index+1])
+	p.monitor.recordMajority(answered)
 }

@@ -51,12 +51,14 @@ type SitePoll struct {
 	ID            uint64
 	Epoch         model.Epoch
 	ExpectedCount uint16
+	// IsSampled asks for one count of the replies of exactly ExpectedCount random members.
+	IsSampled bool
 }
 
 func (m *SitePoll) code(c *coder) {
 	codeRandomUint(c, &m.ID)
 	codeUint(c, &m.Epoch)
-	codeUint(c, &m.ExpectedCount)
+	codeCountAndFlag(c, &m.ExpectedCount, &m.IsSampled)
 }
 
 // SiteCount reports that Count members have replied to a poll that began after the SitePoll with this ID arrived.
@@ -69,10 +71,14 @@ type SiteCount struct {
 
 func (m *SiteCount) code(c *coder) {
 	codeRandomUint(c, &m.ID)
-	packed := uint32(m.Count)<<1 | uint32(packFlags([]*bool{&m.HasCatalogChange}))
+	codeCountAndFlag(c, &m.Count, &m.HasCatalogChange)
+}
+
+func codeCountAndFlag(c *coder, count *uint16, flag *bool) {
+	packed := uint32(*count)<<1 | uint32(packFlags([]*bool{flag}))
 	codeUint(c, &packed)
 	if c.isDecoding {
-		m.Count, m.HasCatalogChange = uint16(packed>>1), packed&1 != 0
+		*count, *flag = uint16(packed>>1), packed&1 != 0
 	}
 }
 

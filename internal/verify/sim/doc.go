@@ -173,6 +173,7 @@
 //     B5-seal-stops-witnesses.
 //   - stale-poller: A suspended poller resumes with a quorum of a much smaller view; catches
 //     B3-second-seal-stops-polls.
+//   - sampled-sites: Sites that count by samples are each cut in two; catches B3-site-sample-needs-margin.
 //   - late-acceptance: A member accepts a write after a marked member has copied its shard; catches
 //     J4-witness-follows-acceptances.
 //   - poll-after-recovery: A suspended proposer resumes and writes to an abandoned group; catches

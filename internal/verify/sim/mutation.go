@@ -31,6 +31,7 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.NewJobsAwaitLoser:          "stalled-loser",
 	mutation.NewJobsAwaitUnmerged:       "stalled-records",
 	mutation.PollFollowsRecovery:        "poll-after-recovery",
+	mutation.SiteSampleNeedsMargin:      "sampled-sites",
 	mutation.MarkNeedsWitnesses:         "single-witness",
 	mutation.SealStopsPolls:             "stale-poller",
 	mutation.ClosingChecksPreviousView:  "departed-witness",

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // suspendDevices cuts devices off and stops their clocks until resumeTime.
@@ -59,4 +61,35 @@ func runPollAfterRecovery(s *simulation) {
 		s.destroyDevice(d)
 	}
 	s.finishScenario()
+}
+
+// runSampledSites cuts every site in two, so that the samples of each half stand for about half of the members. One half has the group and all pollers.
+func runSampledSites(s *simulation) {
+	const siteCount, loadTime = 20, 3 * time.Second
+	s.tuning.ShardCount, s.options.SiteCount = 1, cmp.Or(s.options.SiteCount, siteCount)
+	s.useBackhauls()
+	s.foundMesh(s.options.DeviceCount)
+	s.startLoad(s.getMixedLoad(), 2*loadTime)
+	var pollers []*device
+	s.onSend = func(sent sentMessage) {
+		if _, isPoll := sent.message.(*wire.SitePoll); isPoll && sent.receiver != nil && !slices.Contains(pollers, sent.receiver) {
+			pollers = append(pollers, sent.receiver)
+		}
+	}
+	s.runFor(loadTime)
+	s.addNote("%d polls have succeeded by samples", s.countSampledPolls())
+	group := s.listGroupDevices(s.latestView.GetGroup(0))
+	group = append(removeDevices(pollers, group...), group...)
+	others := removeDevices(s.listDevices(), group...)
+	shuffleSlice(s.random, others)
+	s.startPartition(s.selectDevices(slices.Concat(group, others)[:s.options.DeviceCount/2]...), false, loadTime)
+	s.runFor(loadTime)
+	s.finishBackhaulScenario()
+}
+
+func (s *simulation) countSampledPolls() (count int) {
+	for _, p := range s.listReachableProcesses() {
+		count += p.core.GetSampledPollCount()
+	}
+	return count
 }

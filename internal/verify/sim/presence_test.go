@@ -12,13 +12,6 @@ import (
 // sampledViewSize is large enough for polls to ask fewer members than a majority.
 const sampledViewSize = 300
 
-func (s *simulation) countSampledPolls() (count int) {
-	for _, p := range s.listReachableProcesses() {
-		count += p.core.GetSampledPollCount()
-	}
-	return count
-}
-
 func TestJobsUnderChurnTakeTwoRoundTrips(t *testing.T) {
 	t.Parallel()
 	const duration, maxMedian = 20 * time.Second, 135 * time.Millisecond
