@@ -133,9 +133,9 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 	}
 	if peer := r.findPeer(p, now); peer != nil {
 		r.sendProbes(p, peer, now)
-		// A dormant router waits for one probe, because most checks end with it.
+		// Most checks end with their first probe, unless they punch a hole.
 		// Without UDP the fault is this device's, and a notice would close the peer.
-		if p.mode == checkWithNotices && (r.isActive || p.sentCount > 0) && (!r.expectsBlockedUDP(now) || r.isInOwnSite(p.id)) {
+		if p.mode == checkWithNotices && (r.isActive && !p.isProven(now) || p.sentCount > 0) && (!r.expectsBlockedUDP(now) || r.isInOwnSite(p.id)) {
 			r.sendNotice(p, now)
 		}
 	}
@@ -175,6 +175,7 @@ func (r *Router) sendProbes(p *path, peer *model.Peer, now time.Duration) {
 	request := r.makeProbe(p)
 	request.timestamp = now
 	if p.link != nil {
+		p.link.hasAskedToMute = request.isMuted
 		r.fillUpdate(&request, p.link, now)
 	}
 	targets := []target{{address: peer.Address}}
@@ -232,7 +233,8 @@ func (r *Router) appendTargets(targets []target, id NodeID) []target {
 func (r *Router) makeProbe(p *path) probe {
 	return probe{
 		isActive: r.isActive, hasClosedDevice: r.hasClosedDevice, tableID: r.table.id, siteClaim: r.makeSiteClaim(),
-		isUplink: p.link != nil && p.link.isUplink, isLeaf: r.role == roleLeaf, isUDPBlocked: r.isUDPBlocked,
+		isUplink: p.link != nil && p.link.isUplink, isLeaf: !r.role.isAdvertised(), isWaiting: r.role == roleWaiting,
+		isUDPBlocked: r.isUDPBlocked, site: r.site, isMuted: r.isMuted(p),
 	}
 }
 
@@ -285,14 +287,29 @@ func (r *Router) handleProbe(p *path, from *model.Peer, local netip.Addr, messag
 		return
 	}
 	p.probedAt = now
+	if r.role == roleWaiting && r.isListed && message.isWaiting && message.hasClosedDevice && !r.hasWorkingLink() && r.findEntry(p.id) == nil {
+		r.setRole(roleRouter, now) // It is the contact of the first closed device, and the overlay starts here.
+		r.hasClosedDevice = true
+	}
 	if r.isActive {
 		r.handleUpdate(p, message, now)
 	}
 	reply := r.makeProbe(p)
 	reply.isReply, reply.isActive, reply.timestamp, reply.version = true, wasActive, message.timestamp, message.version
-	reply.isAtOwnAddress = r.isOwnAddress(message.observed, local)
+	reply.isAtOwnAddress, reply.isNominee = r.isOwnAddress(message.observed, local), message.isWaiting && r.isNominee(p)
 	r.sendProbe(from, &reply, false)
-	if p.isFailed && now >= p.nextCheckAt {
+	if p.isFailed && now >= p.nextCheckAt || r.role == roleWaiting && message.hasClosedDevice && !message.isWaiting && !r.hasWorkingLink() {
+		r.startCheck(p, checkQuietly, now)
+	} else if message.isActive && !message.isLeaf {
+		r.probeStranger(p, now)
+	}
+}
+
+// probeStranger checks a neighbor that acts like no leaf, and has no advertisement here. It may be dormant, or in
+// another part of the overlay, and this device may be the only one that reaches it.
+func (r *Router) probeStranger(p *path, now time.Duration) {
+	if r.isActive && (r.role != roleWaiting || r.isListed) && p.link == nil && r.table.find(p.id) == nil &&
+		p.nextProbeAt == 0 && now >= p.nextCheckAt && r.takeCheckToken(now) {
 		r.startCheck(p, checkQuietly, now)
 	}
 }
@@ -321,8 +338,9 @@ func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.D
 		}
 	case p.link != nil:
 		r.recordAcknowledgment(p, reply, now)
-	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply.isLeaf):
+	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply):
 		// A peer that this probe has activated chooses its own uplinks, or a contact would list all its joiners.
 		r.addUplink(p, now)
+		p.link.site = reply.site
 	}
 }

@@ -32,6 +32,10 @@
 // NAT, grow with the number of sites. A device that misses a gateway, or has a link that the gateways cannot
 // replace, keeps its advertisement. A wrong site therefore costs state, and no connectivity.
 //
+// A starting device waits: it has no advertisement and one uplink, and gets its replies on the reverse path. The
+// first joiner of a site without gateways becomes one. role.go says when a device stops waiting. A leaf gets the
+// advertisements of other sites from only one gateway.
+//
 // # Selection
 //
 // A datagram for a device takes the first of these:
@@ -64,7 +68,7 @@
 // A message starts with its kind. Fixed-size integers are big-endian, and an address is its size (1), its IP and
 // its port (2). The driver authenticates each hop, and members do not lie.
 //
-//   - 0 probe or reply: flags (1), table ID (4), varints of timestamp, version, token and rejected token, the
-//     receiver's address, the sender's public address, count (1) and advertisements, each behind its lifetime.
+//   - 0 probe or reply: flags (2), table ID (4), varints of site, timestamp, version, token and rejected token,
+//     the receiver's address, the sender's public address, count (1) and advertisements, each behind its lifetime.
 //   - 1 notice: a Header, step (1), challenge number (1).
 package routing

@@ -13,24 +13,8 @@ const (
 	gatewayCount = 3
 	// promotionDelay is how long a candidate for a vacancy waits for each one that ranks before it.
 	promotionDelay = 2 * time.Second
-	// detachmentDelay outlasts the eviction of a dead gateway, so that its death makes no leaf advertise itself.
-	detachmentDelay = 6 * time.Second
-	// listingDelay lets the view that lists a device reach the others, which then know its site.
-	listingDelay = 3 * time.Second
 	// invitedCount is the number of members of its site without a link that a gateway probes in each tick.
 	invitedCount = 16
-)
-
-// role is how the others find a device.
-type role uint8
-
-const (
-	// roleRouter advertises its links, and stands only for itself.
-	roleRouter role = iota
-	// roleGateway also stands for the leaves of its site.
-	roleGateway
-	// roleLeaf has links only to the gateways of its site, and no advertisement.
-	roleLeaf
 )
 
 // election is the state of this device's role. Each device decides for itself, from the view and the table.
@@ -41,6 +25,8 @@ type election struct {
 	attachedAt time.Duration
 	// usesGateways means that it also has no other link, so they carry all its traffic to other sites.
 	usesGateways bool
+	// isNominated is set by the contact of a device that no view lists; see isNominee.
+	isNominated bool
 	// vacantSince is when the site came to lack a gateway, or 0.
 	vacantSince time.Duration
 	// isolatedUntil is set by the notices of a member of the same site, which a leaf's neighbors would not expect.
@@ -50,13 +36,24 @@ type election struct {
 	invitedIndex int
 }
 
-// findSite returns the site of a present member, or of a gateway.
+// findEntry returns the present or absent member with id, or nil.
+func (r *Router) findEntry(id NodeID) *model.Member {
+	if member := findMember(r.members, id); member != nil || len(r.entries) <= len(r.members) {
+		return member
+	}
+	return findMember(r.entries, id)
+}
+
+// findSite returns the site of a member, of a gateway, or of a neighbor.
 func (r *Router) findSite(id NodeID) (site model.SiteID, isKnown bool) {
-	if member := findMember(r.members, id); member != nil {
+	if member := r.findEntry(id); member != nil {
 		return member.GetSiteID(), true
 	}
 	if subject := r.table.find(id); subject != nil && subject.role == roleGateway {
 		return subject.site, true
+	}
+	if p := r.paths[id]; p != nil && p.link != nil {
+		return p.link.site, true
 	}
 	return 0, false
 }
@@ -76,10 +73,11 @@ func (r *Router) isOwnGateway(id NodeID) bool {
 	return subject != nil && subject.role == roleGateway && subject.site == r.site
 }
 
-// listLiveGateways returns the other gateways of this site that are present members and connected.
+// listLiveGateways returns the other gateways of this site that are connected, and whose addresses are known.
 func (r *Router) listLiveGateways() []*advertisement {
 	return slices.DeleteFunc(slices.Clone(r.listGateways(r.site)), func(gateway *advertisement) bool {
-		return findMember(r.members, gateway.origin) == nil && r.isListed || !r.isConnected(gateway.origin)
+		p := r.paths[gateway.origin]
+		return (p == nil || p.peer == nil) && findMember(r.members, gateway.origin) == nil || !r.isConnected(gateway.origin)
 	})
 }
 
@@ -110,41 +108,6 @@ func (r *Router) getRank(id NodeID, isClosed bool) rank {
 	return rank{packFlags(&isUnstable, &isSlow, &isClosed), id}
 }
 
-// updateRole runs in each tick.
-func (r *Router) updateRole(now time.Duration) {
-	gateways := r.listLiveGateways()
-	isGateway := r.isListed && r.shouldBeGateway(gateways, now)
-	workingCount := 0
-	for _, gateway := range gateways {
-		p := r.getPath(gateway.origin, now)
-		if p.link != nil && !p.isFailed {
-			workingCount++
-		} else if now >= p.nextCheckAt {
-			r.startCheck(p, checkQuietly, now)
-		}
-	}
-	if workingCount > 0 && workingCount == len(gateways) {
-		r.attachedAt = now
-	}
-	r.isAttached = !isGateway && now-r.attachedAt < detachmentDelay
-	r.usesGateways = r.isAttached && !slices.ContainsFunc(r.links, func(p *path) bool { return !p.link.isToGateway })
-	previous := r.role
-	switch {
-	case isGateway:
-		r.role = roleGateway
-		r.inviteSiteMembers(now)
-	case r.usesGateways && r.isListed && now-r.listedAt >= listingDelay && now >= r.isolatedUntil &&
-		(!r.IsClosed(now) || len(gateways) == 0 && r.role == roleLeaf || r.isSiteClosed(r.site)):
-		r.role = roleLeaf
-	default:
-		r.role = roleRouter
-	}
-	if r.role != previous {
-		r.routes.isStale = true
-		r.explorer.resetBackoff()
-	}
-}
-
 // shouldBeGateway keeps a gateway until there are too many, because a change costs the site its punched holes.
 func (r *Router) shouldBeGateway(others []*advertisement, now time.Duration) bool {
 	// The isolated clients of an access point serve only while the site has no other gateway, and do not count against one.
@@ -166,8 +129,11 @@ func (r *Router) shouldBeGateway(others []*advertisement, now time.Duration) boo
 		return betterCount < gatewayCount
 	}
 	// A device that all can reach, such as that with a forwarded port, replaces one that they cannot.
-	if r.isForwarded && closedCount > 0 && betterCount < gatewayCount {
+	if r.isListed && r.isForwarded && closedCount > 0 && betterCount < gatewayCount {
 		return true
+	}
+	if member := findMember(r.members, r.id); member == nil || member.GetSiteID() != r.site {
+		return r.isNominated && len(others) == 0 && r.IsClosed(now) && len(r.listSiteMembers()) == 0
 	}
 	vacancyCount := gatewayCount - len(others)
 	if vacancyCount <= 0 {

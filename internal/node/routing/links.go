@@ -3,6 +3,8 @@ package routing
 import (
 	"slices"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 
 	maxLinkCount = 8192
 	// pushIntervalPerLink paces a gateway's updates to its leaves, of which it may have thousands.
-	pushIntervalPerLink = 2 * time.Millisecond
+	pushIntervalPerLink, minLeafPushInterval = 2 * time.Millisecond, 250 * time.Millisecond
 )
 
 // link is a path that keepalives hold open, and over which advertisements spread.
@@ -23,7 +25,11 @@ type link struct {
 	// isToGateway means that the peer has been a gateway of this site, and is not known to have resigned.
 	isToGateway bool
 	isToLeaf    bool
-	cost        uint8
+	// isMuted means that the peer, a leaf, gets the advertisements of other sites from another gateway.
+	isMuted        bool
+	hasAskedToMute bool // in this device's latest probe
+	cost           uint8
+	site           model.SiteID // as the peer claims
 	// renewedAt is the time of the latest keepalive, or of its reply.
 	renewedAt time.Duration
 	// The peer's table with tableID has this device's table up to acknowledgedVersion.
@@ -69,7 +75,7 @@ func (r *Router) maintainLinks(now time.Duration) {
 			// While a silent peer's advertisement lists the link, this device must go on reporting its failure.
 			ended = append(ended, p)
 		case p.isFailed && now < p.nextCheckAt:
-		case p.isFailed, l.isUplink && age > keepaliveInterval, age > 2*keepaliveInterval:
+		case p.isFailed, l.isUplink && age > keepaliveInterval, age > 2*keepaliveInterval, l.hasAskedToMute != r.isMuted(p):
 			r.startCheck(p, checkQuietly, now)
 		case l.isToLeaf:
 			r.pushChanges(p, now)
@@ -103,7 +109,10 @@ func (r *Router) recordLinkState(p *path, message *probe, now time.Duration) (is
 		p.link.isToLeaf = !p.link.isToLeaf
 		r.routes.isStale = true
 	}
-	p.link.isPeersUplink = message.isUplink
+	if p.link.isMuted && !message.isMuted {
+		p.link.tableID = 0 // The table is sent again.
+	}
+	p.link.isMuted, p.link.isPeersUplink, p.link.site = message.isMuted, message.isUplink, message.site
 	return true
 }
 
@@ -157,7 +166,7 @@ func (r *Router) recordAcknowledgment(p *path, reply *probe, now time.Duration) 
 		return
 	}
 	if p.link.isUplink {
-		p.link.renewedAt = now
+		p.link.renewedAt, r.isNominated = now, r.isNominated || reply.isNominee
 	} else {
 		p.link.cost = computeCost(p.roundTrip)
 	}
@@ -169,7 +178,7 @@ func (r *Router) recordAcknowledgment(p *path, reply *probe, now time.Duration) 
 
 // pushChanges sends the changes of the table over the link of p. A check retransmits them.
 func (r *Router) pushChanges(p *path, now time.Duration) {
-	if p.isFailed || p.link.isToLeaf && now-p.startedAt < time.Duration(len(r.links))*pushIntervalPerLink {
+	if p.isFailed || p.link.isToLeaf && now-p.startedAt < max(minLeafPushInterval, time.Duration(len(r.links))*pushIntervalPerLink) {
 		return
 	}
 	for _, entry := range r.table.listChanges(p.link.acknowledgedVersion) {
@@ -181,7 +190,18 @@ func (r *Router) pushChanges(p *path, now time.Duration) {
 	}
 }
 
-// isKnownTo reports whether the peer of l has supplied e, or gets it from the other gateways of this leaf.
+// isKnownTo reports whether the peer of l has supplied e, or gets it from another gateway.
 func (r *Router) isKnownTo(l *link, e *entry) bool {
-	return e.sourceTableID != 0 && (e.sourceTableID == l.tableID || r.role == roleLeaf && l.isToGateway)
+	return l.isMuted && e.site != l.site || e.sourceTableID != 0 && (e.sourceTableID == l.tableID || r.role == roleLeaf && l.isToGateway)
+}
+
+// isMuted reports whether this device has an earlier working link than p to a gateway of its site.
+func (r *Router) isMuted(p *path) bool {
+	if r.role.isAdvertised() || p.link == nil {
+		return false
+	}
+	index := slices.IndexFunc(r.links, func(other *path) bool {
+		return other.link.isToGateway && !other.isFailed && !r.getRoutes().isSuspected[other.id]
+	})
+	return index >= 0 && r.links[index] != p
 }

@@ -17,7 +17,7 @@ const (
 	MaxMessageSize = maxProbeHeaderSize + maxUpdateSize
 
 	maxAddressSize     = 1 + 16 + 2
-	maxProbeHeaderSize = 2 + 4 + 4*binary.MaxVarintLen64 + 2*maxAddressSize + 1
+	maxProbeHeaderSize = 3 + 4 + 5*binary.MaxVarintLen64 + 2*maxAddressSize + 1
 	maxUpdateSize      = 1050
 )
 
@@ -53,7 +53,11 @@ type probe struct {
 	isActive        bool // in a reply: before the request
 	hasClosedDevice bool
 	isUplink        bool // the sender has chosen the receiver
-	isLeaf          bool
+	isLeaf          bool // or waiting
+	isWaiting       bool
+	isMuted         bool // see link.isMuted
+	isNominee       bool // in a reply: the receiver is one
+	site            model.SiteID
 	isUDPBlocked    bool
 	tableID         uint32
 	// A reply repeats timestamp and version. With updates, the receiver has the requester's table up to version.
@@ -80,7 +84,8 @@ func packFlags(flags ...*bool) (packed byte) {
 
 // append measures lifetimes from the timestamp, because only a request has updates.
 func (p *probe) append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, kindProbe, packFlags(p.listFlags()...)), p.tableID)
+	buffer = binary.BigEndian.AppendUint32(append(buffer, kindProbe, packFlags(p.listFlags()...), packFlags(&p.isWaiting, &p.isNominee, &p.isMuted)), p.tableID)
+	buffer = binary.AppendUvarint(buffer, uint64(p.site))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.timestamp)), p.version)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.token)), uint64(p.rejectedToken))
 	buffer = append(appendAddress(appendAddress(buffer, p.observed), p.publicAddress), byte(len(p.updates)))
@@ -95,7 +100,8 @@ func (p *probe) append(buffer []byte) []byte {
 func decodeProbe(data []byte, now time.Duration) (message probe, isValid bool) {
 	d := decoder{data: data[1:]}
 	d.readFlags(message.listFlags()...)
-	message.tableID = binary.BigEndian.Uint32(d.readBytes(4))
+	d.readFlags(&message.isWaiting, &message.isNominee, &message.isMuted)
+	message.tableID, message.site = binary.BigEndian.Uint32(d.readBytes(4)), model.SiteID(d.readUvarint())
 	message.timestamp, message.version = time.Duration(d.readUvarint()), d.readUvarint()
 	message.token, message.rejectedToken = uint32(d.readUvarint()), uint32(d.readUvarint())
 	message.observed, message.publicAddress = d.readAddress(), d.readAddress()

@@ -82,8 +82,10 @@ func (r *Router) returnNotice(p *path, from *model.Peer, step noticeStep, number
 func (r *Router) handleNotice(from *model.Peer, message notice, now time.Duration) {
 	previous := GetNodeID(from.Device)
 	if message.Destination != r.id {
+		r.probeStranger(r.getPath(previous, now), now)
 		if hop := r.findNextHop(message.Destination, previous, now); hop != nil && message.HopLimit > 0 && hop.id != previous {
 			message.HopLimit--
+			r.probeStranger(r.getPath(hop.id, now), now)
 			r.forwardNotice(r.findPeer(hop, now), message)
 		}
 		return

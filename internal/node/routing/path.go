@@ -133,7 +133,7 @@ func (r *Router) needsFirstProbe(p *path, now time.Duration) bool {
 		return true
 	}
 	if r.isActive {
-		return (!r.isConnected(p.id) || r.isPossibleNeighbor(p)) && r.takeCheckToken(now)
+		return (!r.isConnected(p.id) && (r.role != roleWaiting || !r.hasWorkingLink()) || r.isPossibleNeighbor(p)) && r.takeCheckToken(now)
 	}
 	member := findMember(r.members, p.id)
 	if member == nil || member.Address == p.peer.Address {
@@ -172,7 +172,13 @@ func (r *Router) countUnanswered(p *path, now time.Duration) time.Duration {
 
 // recordDirectSend starts a check if the peer's answers have stopped, or have not resumed.
 func (r *Router) recordDirectSend(p *path, now time.Duration) {
-	if r.countUnanswered(p, now) > unansweredTimeout+2*p.roundTrip && p.unansweredCount >= maxUnansweredCount || p.isFailed {
+	age := r.countUnanswered(p, now)
+	if p.unansweredCount == maxUnansweredCount-1 {
+		p.unansweredSince = now // The first has probably ended an exchange, and this one has had no time for an answer.
+	} else if age > unansweredTimeout+2*p.roundTrip && p.unansweredCount >= maxUnansweredCount {
+		r.startOptionalCheck(p, now)
+	}
+	if p.isFailed {
 		r.startOptionalCheck(p, now)
 	}
 }

@@ -54,8 +54,10 @@ type Router struct {
 	self   model.Member // with the detected site, unless label is set
 	label  uint32
 
-	members  []*model.Member // present, sorted by device
-	isListed bool
+	members         []*model.Member // present, sorted by device
+	entries         []*model.Member // those and the absent ones
+	viewInstalledAt time.Duration
+	isListed        bool
 	// site is that of this device's entry in the view, if it has one. It and isListed last changed at listedAt.
 	site     model.SiteID
 	listedAt time.Duration
@@ -82,6 +84,7 @@ type Router struct {
 	activeSince          time.Duration
 	hasClosedDevice      bool // this one, or one in the table
 	provisionalUntil     time.Duration
+	localUntil           time.Duration // see isKeptLocal
 	closedUntil          time.Duration
 	neighborBlockedUntil time.Duration // a local neighbor has reported isUDPBlocked
 	isUDPBlocked         bool
@@ -111,12 +114,18 @@ func (r *Router) SetSelf(self model.Member, now time.Duration) {
 	r.requestPublication(now)
 }
 
+// SetEntries precedes SetMembers, with the absent members too. They still vote, so they must be found by their sites.
+func (r *Router) SetEntries(entries []*model.Member) { r.entries = entries }
+
 // SetMembers installs the present members of a view, which are sorted by device and immutable.
 func (r *Router) SetMembers(members []*model.Member, now time.Duration) {
 	previous := r.members
-	r.members = members
+	r.members, r.viewInstalledAt = members, now
 	r.updateListing(now)
 	r.dropIdlePaths(now)
+	if previous == nil {
+		r.planLocalStart(now)
+	}
 	if !r.isActive {
 		return
 	}
@@ -185,7 +194,7 @@ func (r *Router) runTick(now time.Duration) {
 	r.dropIdlePaths(now)
 	r.maintainLinks(now)
 	r.updateRole(now)
-	if r.secondPort == 0 && r.publicAddress.IsValid() && !r.isForwarded && !r.usesGateways {
+	if r.secondPort == 0 && r.publicAddress.IsValid() && !r.isForwarded && !r.usesGateways && r.role.isAdvertised() {
 		r.secondPort = r.host.OpenSecondPort()
 	}
 	r.splitSiteIfApart(now)
@@ -226,7 +235,7 @@ func (r *Router) announceClosure(now time.Duration) {
 func (r *Router) activate(now time.Duration) {
 	if !r.isActive {
 		r.isActive, r.activeSince, r.nextTickAt, r.provisionalUntil = true, now, now, now+provisionalTime
-		r.checkBudget, r.routes.isStale = tokenBucket{}, true
+		r.checkBudget, r.routes.isStale, r.role = tokenBucket{}, true, roleWaiting
 		r.scheduleAdvance(now)
 	}
 }

@@ -105,6 +105,12 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 		if p.link.isToLeaf {
 			continue
 		}
+		if r.role == roleWaiting && r.table.find(p.id) == nil {
+			// Its contact may be a leaf.
+			for _, gateway := range gateways[p.link.site] {
+				edges[p.id] = append(edges[p.id], edge{gateway.origin, 1})
+			}
+		}
 		cost := int32(cmp.Or(advertisedCosts[p.id], p.link.cost))
 		if subject := r.table.find(p.id); p.isFailed || subject != nil && slices.Contains(subject.suspects, r.id) {
 			cost += failureCost

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -24,7 +26,7 @@ func (r *Router) SelectPath(to *model.Peer, now time.Duration) Choice {
 	if p.unansweredCount > 0 && (p.addressee == nil || *p.addressee != *to) {
 		p.addressee = new(*to)
 	}
-	if hop, _ := r.findHop(p, r.id, now); hop != p {
+	if hop, _ := r.findHop(p, r.id, now); hop != p || r.isHeldBack(p, now) {
 		return Choice{IsRelayed: true}
 	}
 	r.recordDirectSend(p, now)
@@ -32,6 +34,24 @@ func (r *Router) SelectPath(to *model.Peer, now time.Duration) Choice {
 		return Choice{Address: p.peer.Address}
 	}
 	return Choice{}
+}
+
+// isHeldBack reports whether p would be a first contact with another site, which isKeptLocal postpones.
+func (r *Router) isHeldBack(p *path, now time.Duration) bool {
+	return r.isKeptLocal(now) && p.peer == nil && !r.isInOwnSite(p.id)
+}
+
+// SkipsContact reports whether a message for whichever device has address is dropped. Behind a NAT, only gateways try
+// the listed addresses of other sites, or each device that waits for its admission would take several mappings.
+func (r *Router) SkipsContact(address string, now time.Duration) bool {
+	if r.role.isAdvertised() || r.token == 0 {
+		return false
+	}
+	if index := slices.IndexFunc(r.members, func(member *model.Member) bool { return member.Address == address }); index >= 0 {
+		return r.members[index].GetSiteID() != r.site && (r.hasWorkingLink() || r.isKeptLocal(now))
+	}
+	parsed, _ := netip.ParseAddrPort(address)
+	return r.isKeptLocal(now) && !parsed.Addr().IsPrivate()
 }
 
 // IsRelayed returns what SelectPath would choose, and sends no probe.
@@ -54,8 +74,7 @@ func (r *Router) SelectFirstHop(destination NodeID, now time.Duration) *model.Pe
 // The datagram is either for this device, or goes on to nextHop with the modified header, or is dropped.
 func (r *Router) AcceptRelayed(from model.DeviceID, header *Header, now time.Duration) (isLocal bool, nextHop *model.Peer) {
 	previous := GetNodeID(from)
-	// The view and the table locate every other source.
-	if previous != header.Source && header.Source != r.id && (!r.isActive || findMember(r.members, header.Source) == nil) {
+	if previous != header.Source && header.Source != r.id {
 		source := r.getPath(header.Source, now)
 		source.reverseHop, source.relayedAt = r.getPath(previous, now), now
 	}
@@ -74,6 +93,9 @@ func (r *Router) selectHop(destination, previous NodeID, now time.Duration) *mod
 	hop, shortcut := r.findHop(r.getPath(destination, now), previous, now)
 	if shortcut != 0 && r.isInOwnSite(previous) {
 		r.startOptionalCheck(r.getPath(shortcut, now), now)
+	}
+	if r.isHeldBack(hop, now) {
+		return nil
 	}
 	peer := r.findPeer(hop, now)
 	switch {
@@ -142,6 +164,9 @@ func (r *Router) isPresumedReachable(p *path) bool {
 		subject := r.table.find(p.id)
 		return subject == nil || !subject.isIsolated && (subject.role == roleGateway || !subject.isClosed)
 	}
+	if r.role == roleWaiting && r.token != 0 {
+		return false
+	}
 	return r.isOpenToOtherSites(p.id, member.GetSiteID()) && (r.role != roleGateway && !r.usesGateways || !r.isSiteClosed(r.site))
 }
 
@@ -171,7 +196,8 @@ func (r *Router) findRelay(id, previous NodeID, now time.Duration) (hop *path, s
 	var best route
 	if r.isActive {
 		isLocal := r.isInOwnSite(id)
-		if isLocal || !r.usesGateways {
+		usesUplinks := r.usesGateways || r.role == roleWaiting
+		if isLocal || !usesUplinks {
 			shortcut = id
 		}
 		// Only the origin passes a datagram to another gateway of its site, so gateways that disagree cause no loop.
@@ -182,7 +208,7 @@ func (r *Router) findRelay(id, previous NodeID, now time.Duration) (hop *path, s
 			return egress, shortcut
 		}
 		ingress, preferred := r.findIngress(id, now)
-		if ingress != nil && !r.usesGateways {
+		if ingress != nil && !usesUplinks {
 			return ingress, 0
 		}
 		if preferred != 0 && shortcut != 0 {

@@ -212,6 +212,9 @@ func (r *Router) updateListing(now time.Duration) {
 	}
 	if site != r.site {
 		r.election = election{isolatedUntil: r.isolatedUntil}
+		if r.isActive && r.table.find(r.id) == nil {
+			r.role = roleWaiting
+		}
 	}
 	if site != r.site || r.isListed != wasListed {
 		r.site, r.listedAt, r.routes.isStale = site, now, true

@@ -156,7 +156,7 @@ func (r *Router) applyUpdate(change update, sourceTableID uint32, now time.Durat
 		if stored == nil && change.role != roleLeaf || change.sequence > r.publisher.sequence ||
 			change.sequence == r.publisher.sequence && change.incarnation != r.self.Incarnation {
 			r.recordRival(change.advertisement, now)
-			r.publisher.sequence = max(r.publisher.sequence, change.sequence)
+			r.publisher.sequence, r.publisher.isOvertaken = max(r.publisher.sequence, change.sequence), true
 			r.requestPublication(now)
 		}
 	case stored == nil && len(r.table.entries) >= maxTableSize, change.expiresAt <= now:
@@ -203,6 +203,7 @@ func (r *Router) storeAdvertisement(change update, sourceTableID uint32, now tim
 type publisher struct {
 	sequence             uint64
 	isDue                bool
+	isOvertaken          bool // by an advertisement that the next one must replace
 	publishedAt, renewAt time.Duration
 	overtakenAt          time.Duration
 	overtakenCount       int
@@ -210,8 +211,8 @@ type publisher struct {
 }
 
 func (r *Router) makeAdvertisement(now time.Duration) *advertisement {
-	own := &advertisement{origin: r.id, incarnation: r.self.Incarnation, site: r.site, role: r.role}
-	if r.role == roleLeaf {
+	own := &advertisement{origin: r.id, incarnation: r.self.Incarnation, site: r.site, role: min(r.role, roleLeaf)}
+	if own.role == roleLeaf {
 		return own
 	}
 	own.isClosed, own.publicAddress, own.secondPort = r.IsClosed(now), r.publicAddress, r.secondPort
@@ -239,7 +240,7 @@ func (r *Router) requestPublication(now time.Duration) {
 
 func (r *Router) requestPublicationIfChanged(now time.Duration) {
 	stored := r.table.find(r.id)
-	if stored == nil && r.role == roleLeaf {
+	if stored == nil && !r.role.isAdvertised() {
 		return
 	}
 	if stored == nil || now >= r.publisher.renewAt || !stored.hasSameContent(r.makeAdvertisement(now)) {
@@ -250,15 +251,16 @@ func (r *Router) requestPublicationIfChanged(now time.Duration) {
 // publishIfDue leaves a publication beyond the budget to the next tick.
 func (r *Router) publishIfDue(now time.Duration) {
 	state := &r.publisher
+	state.isDue = state.isDue && (r.role.isAdvertised() || state.isOvertaken || r.table.find(r.id) != nil)
 	if !state.isDue || !state.budget.takeToken(publicationInterval, publicationBurst, now) {
 		return
 	}
 	lifetime := nonmemberLifetime
-	if r.isListed && r.role != roleLeaf {
+	if r.isListed && r.role.isAdvertised() {
 		lifetime = memberLifetime
 	}
 	state.sequence++
-	state.isDue, state.publishedAt, state.renewAt = false, now, now+lifetime/3
+	state.isDue, state.isOvertaken, state.publishedAt, state.renewAt = false, false, now, now+lifetime/3
 	own := r.makeAdvertisement(now)
 	own.sequence = state.sequence
 	r.storeAdvertisement(update{own, now + lifetime}, 0, now)

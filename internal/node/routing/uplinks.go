@@ -77,9 +77,15 @@ func (r *Router) isOnOtherSubnet(id NodeID) bool {
 }
 
 // needsUplink reports whether a link to id, which has none, would connect the overlay or add needed redundancy.
-func (r *Router) needsUplink(id NodeID, isLeaf bool) bool {
-	counts := r.countUplinks()
-	if !isLeaf && r.table.find(id) == nil {
+func (r *Router) needsUplink(id NodeID, reply *probe) bool {
+	counts, isLeaf := r.countUplinks(), reply.isLeaf
+	switch {
+	case r.role == roleWaiting:
+		hasTable := !reply.isWaiting && reply.hasClosedDevice
+		return r.isOwnGateway(id) || hasTable && (!r.hasWorkingLink() || !isLeaf && reply.site == r.site && !r.isConnected(id))
+	case reply.isWaiting || isLeaf && r.findEntry(id) == nil:
+		return r.role.isAdvertised() && !r.hasWorkingLink() // The link would make the peer advertise itself.
+	case !isLeaf && r.table.find(id) == nil:
 		return counts.total < maxUplinkCount-gatewayCount // It advertises itself in another part of the overlay.
 	}
 	return r.isUplinkUseful(id, counts) && (!isLeaf || len(r.links) == 0 || !r.isConnected(id))
@@ -128,7 +134,7 @@ func (r *Router) isUplinkRedundant(p *path, counts uplinkCounts) bool {
 // an uplink, if UDP is known to be blocked or reaches no such device.
 func (r *Router) considerStream(p *path, now time.Duration) {
 	member, counts := findMember(r.members, p.id), r.countUplinks()
-	if member != nil && !r.isAttached && (r.expectsBlockedUDP(now) || counts.open == 0) && r.isOpen(p.id) && !r.isInOwnSite(p.id) &&
+	if member != nil && r.role.isAdvertised() && !r.isAttached && (r.expectsBlockedUDP(now) || counts.open == 0) && r.isOpen(p.id) && !r.isInOwnSite(p.id) &&
 		(p.link != nil && p.link.isUplink || p.link == nil && r.isUplinkUseful(p.id, counts)) {
 		r.host.OpenStream(member.Address)
 		p.nextCheckAt = min(p.nextCheckAt, now+maxStreamRetryInterval)
@@ -137,7 +143,8 @@ func (r *Router) considerStream(p *path, now time.Duration) {
 
 // explore probes candidates for uplinks. handleReply adds those that answer.
 func (r *Router) explore(now time.Duration) {
-	if now < r.explorer.nextAt {
+	isWaiting := r.role == roleWaiting
+	if now < r.explorer.nextAt && !isWaiting || isWaiting && r.hasWorkingLink() {
 		return
 	}
 	r.explorer.nextAt = now + tickInterval<<r.explorer.doublingCount
@@ -155,6 +162,12 @@ func (r *Router) explore(now time.Duration) {
 		if p := r.recent[index]; p != nil && now-p.heardAt < proofLifetime {
 			probeCandidate(p.id, false)
 		}
+	}
+	if isWaiting {
+		if budget = exploredCount; r.isKeptLocal(now) {
+			forEachSample(r, r.listSiteMembers(), func(member *model.Member) { probeCandidate(GetNodeID(member.Device), true) })
+		}
+		return
 	}
 	// The probes of a thousand leaves would fill their NAT's table whenever a site is cut off.
 	staysLocal = r.isAttached && r.publicAddress.IsValid()

@@ -45,7 +45,7 @@ func (t *Transport) sendMessage(to *model.Peer, channel Channel, payload []byte,
 		if isRedundant {
 			s.getActiveSession().open[messageClasses[channel]].isRedundant = true
 		}
-	} else {
+	} else if to.Device != (model.DeviceID{}) || !t.router.SkipsContact(to.Address, now) {
 		t.queueBehindHandshake(to, channel, payload, now)
 	}
 	sealedCount := 0

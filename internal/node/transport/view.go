@@ -22,6 +22,13 @@ func (v *view) findMember(device model.DeviceID) *model.Member {
 	return model.FindMember(v.members, device)
 }
 
+// SetEntries precedes SetMembers, with the absent members too.
+func (t *Transport) SetEntries(entries []*model.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.router.SetEntries(entries)
+}
+
 // SetMembers installs a view. members, sorted by device, are the present ones, and immutable.
 // They need no handshake with each other. The epoch serves replay protection.
 func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member) {

@@ -160,6 +160,9 @@ func (d *pathDriver) selectTarget(to *model.Peer) (target *model.Peer, destinati
 }
 
 func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
+	if to.Device == (model.DeviceID{}) && d.router.SkipsContact(to.Address, d.getTime()) {
+		return
+	}
 	s := d.simulation
 	arrival, class, datagramCount := d.makeArrival(to, s.findDestination(to), envelope)
 	targets := make([]*model.Peer, 0, 2)

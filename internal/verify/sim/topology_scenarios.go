@@ -147,7 +147,7 @@ func (s *simulation) listGateways() []*device {
 
 // findBusiestRelay returns the device, other than the leader, that has forwarded the most messages.
 func (s *simulation) findBusiestRelay() *device {
-	return slices.MaxFunc(slices.DeleteFunc(s.listDevices(), (*device).isLeader), func(left, right *device) int {
+	return slices.MaxFunc(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.process == nil || d.isLeader() }), func(left, right *device) int {
 		return cmp.Compare(left.process.paths.forwardedCount, right.process.paths.forwardedCount)
 	})
 }

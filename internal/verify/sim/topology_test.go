@@ -73,6 +73,30 @@ func TestMappingsOfANATDoNotGrowWithItsSite(t *testing.T) {
 	})
 }
 
+// With an advertisement from each starting device, this site needed 11 mappings for each, and the routers' messages grew with the square of the mesh.
+func TestMassStartCostsFewMessagesAndMappings(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 2, func(s *simulation) {
+		const siteSize, maxMessagesPerDevice = 80, 600
+		requireCost := func(event string, maxMappingCount int) {
+			messageCount, router := s.takeTraffic()[reflect.TypeFor[*routingMessage]()].MessageCount, s.getSiteRouter(1)
+			if messageCount > maxMessagesPerDevice*2*siteSize || router.maxMappingCount > maxMappingCount {
+				t.Errorf("%s takes %d messages of the routers and %d mappings; expected at most %d and %d",
+					event, messageCount, router.maxMappingCount, maxMessagesPerDevice*2*siteSize, maxMappingCount)
+			}
+		}
+		s.formCamps(siteSize, topology{}, sitePreservingNAT)
+		requireCost("the first start", 4*siteSize) // Each device has two contacts.
+		s.crashDevices(s.listDevices())
+		s.runFor(mappingLifetime + time.Second)
+		s.getSiteRouter(1).maxMappingCount = 0
+		s.startStoppedDevices()
+		s.awaitReadiness("the restart", history.CommitTimeout)
+		s.runFor(5 * time.Second)
+		requireCost("a restart", siteSize)
+	})
+}
+
 // Every pair of devices exchanges datagrams every 20 ms, as at peak load.
 func TestEveryPathRecoversWithinASecondOfARelaysDeath(t *testing.T) {
 	for name, form := range map[string]func(*simulation){
