@@ -17,14 +17,14 @@ The question for separate machines: on one 32-core machine, 1,000 processes keep
 | p99 over the limit | 2.1 to 3.5 | 3.3 | 7 | | 10 | 4.8 | 34 |
 | Missed | 0 | 0 | 1 job | 11% | 0 | 0 | 3% |
 | Before the node's timer: client, lookups | 1/30 | 2/33 | 8/91 | 18/232 | 2/34 | **194/421** | 247/1,735 |
-| Waiting for the uplink | 0/0 | 0/0 | 0/0 | 0/8 | **0/975** | 0/0 | 0/4 |
+| Waiting for the lease window | 0/0 | 0/0 | 0/0 | 0/8 | **0/975** | 0/0 | 0/4 |
 | On another worker | 0/0 | 0/0 | 0/0 | 0/1,334 | 0/220 | 0/289 | **455/3,834** |
 | Lease | 57/93 | 61/122 | 78/232 | 130/726 | 62/106 | 60/87 | 64/285 |
 | Queue; run | 0/0; 1/16 | 0/1; 1/18 | 0/50; 4/83 | 0/208; 7/262 | 0/32; 1/39 | 0/0; 25/216 | 0/654; 0/831 |
 | Write to a majority | 56/92 | 63/123 | 93/222 | 136/562 | 63/110 | 68/108 | 0/416 |
 | The other members, or marks on them | 3/39 | **14/166** | 58/306 | 180/1,742 | 10/108 | 10/96 | 0/764 |
 | The poll, after all else | **16/86** | 5/57 | 0/262 | 270/1,115 | 6/55 | 0/93 | 0/1,060 |
-| **Largest cause in the slowest 1%** | Poll: 84, 57, 79% | Other members 56%, lease 14%, write 12% | Poll 32%, other members 24% | No single one | Uplink 99% | Lookups 57%, run 35% | Other worker 80% |
+| **Largest cause in the slowest 1%** | Poll: 84, 57, 79% | Other members 56%, lease 14%, write 12% | Poll 32%, other members 24% | No single one | Lease window 99% | Lookups 57%, run 35% | Other worker 80% |
 | A node's time: computing in user mode | 1.4% | 2.2% | 4.0% | 4.6% | 2.7% | 0.5% | 2.3% |
 | In the kernel, mostly sockets and wake-ups | 1.0% | 1.7% | 2.8% | 2.9% | 2.2% | 0.5% | 1.7% |
 | In executors | 0.07% | 0.15% | 0.24% | 0.4% | 0.1% | 1.2% | 5.3% |
@@ -44,7 +44,7 @@ For the rest of its time a node waits for a datagram. The one machine's phases a
 
 - **One machine: the poll.** It needs 107 of 115 replies through one process, and every process here is often runnable without a core. On separate machines it is the cause of only 9% of the tail. So I expect this p99 to fall with the CPU time per job.
 - **50 machines: slower machines, and waiting for them.** Five machines lost 35% of their cores to their hosts. They sent 10% of the jobs, and had 60% of the slowest. The others then wait for those members: a write needs all seven, or marks. Marks cost 18 messages a job here, against 4 in the simulator, and a job takes 16 syncs instead of the register's 7. So a slow member adds load.
-- **The hot submitter: its uplink.** It gets about 450 jobs a second, and they wait for up to a second before their lease. I did not measure that device's own traffic.
+- **The hot submitter: its lease window.** It gets about 450 jobs a second. The window holds 79 such jobs, so at 160 ms each it passes about 490, of the 750 that its link could carry (calculated). The same rate on a quiet mesh of 30, where a job takes 120 ms, did not wait.
 - **Real programs: coordination.** Before its lease, each sheet and route looks up its answers or closures by a barrier round. That is 194 ms, and 430 of the 655 datagrams.
 - **Their burst: jobs that moved to another worker,** while 27% of the cores are idle. That worker's phases are not reported, so this is not traced further. Outputs as large as their inputs also make `Accept` 46 KB a job.
 
@@ -53,7 +53,7 @@ For the rest of its time a node waits for a datagram. The one machine's phases a
 1. Check a lookup's freshness beside the lease, with the job's own poll.
 2. Load programs faster ([executor-start.md](executor-start.md)), and run them faster.
 3. Fewer and cheaper datagrams. At 20,000 jobs/s the mesh already drops second copies and polls, and a job costs 4.6 ms, so the floor is in reach when wake-ups are shared.
-4. Find what fills a hot submitter's uplink, and have marks cost less than the job that they serve.
+4. Size the lease window by the measured time of a job, and have marks cost less than the job that they serve.
 
 ## A wrong guess, and a broken check
 
