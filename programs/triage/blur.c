@@ -10,6 +10,34 @@ static const double MAX_NOISE_ENERGY = 150;
 // Less detail is the rounding error of a smooth gradient, which would otherwise look sharp.
 static const double MIN_DETAIL_ENERGY = 30;
 
+// A camera's overlay, such as a timestamp, is sharp in a blurred photo too. Up to a quarter of
+// the tiles are left out if their fine detail exceeds that of all others by this factor.
+static const double OVERLAY_FACTOR = 4;
+
+// A plain gradient, which survives any blur, has only odd frequencies.
+static bool is_fine(int frequency) { return frequency >= 2 && frequency % 2 == 0; }
+
+// add_scene_energies adds the energies of the tiles without an overlay to energies, and returns their number of blocks.
+static int add_scene_energies(const struct photo *photo, double *energies) {
+  static int block_counts[TILE_COUNT];
+  static double fine_energies[TILE_COUNT];
+  int total_count = photo->components->block_count, used_tile_count = 0, scene_block_count = 0;
+  for (int block = 0; block < total_count; block++) used_tile_count += block_counts[find_tile(photo, block, total_count)]++ == 0;
+  for (int tile = 0; tile < TILE_COUNT; tile++) {
+    for (int index = 0; index < 64; index++) {
+      if (is_fine(index % 8) || is_fine(index / 8)) fine_energies[tile] += photo->luma_energies[tile][index] / MAX(1, block_counts[tile]);
+    }
+  }
+  for (int tile = 0; tile < TILE_COUNT; tile++) {
+    int similar_count = 0;
+    for (int other = 0; other < TILE_COUNT; other++) similar_count += OVERLAY_FACTOR * fine_energies[other] >= fine_energies[tile];
+    if (similar_count <= used_tile_count / 4) continue;
+    scene_block_count += block_counts[tile];
+    for (int index = 0; index < 64; index++) energies[index] += photo->luma_energies[tile][index];
+  }
+  return scene_block_count;
+}
+
 // estimate_noise_energy returns the largest energy among the fine diagonal frequencies, where a blurred scene has none.
 // A mean would be too low, because quantization removes the noise from some of them.
 static double estimate_noise_energy(const double *energies) {
@@ -23,8 +51,8 @@ static double estimate_noise_energy(const double *energies) {
 
 // score_blur compares fine with coarse luma detail. It takes the worse direction, because motion blurs only one.
 double score_blur(const struct photo *photo) {
-  const double *energies = photo->luma_energies;
-  int block_count = photo->components->block_count;
+  static double energies[64];
+  int block_count = add_scene_energies(photo, energies);
   double noise_energy = MAX(MIN_NOISE_ENERGY * block_count, MIN(estimate_noise_energy(energies), MAX_NOISE_ENERGY * block_count));
   double energy_ratio = 1;
   for (int direction = 0; direction < 2; direction++) {
@@ -33,8 +61,7 @@ double score_blur(const struct photo *photo) {
       int frequency = direction == 0 ? index % 8 : index / 8;
       double energy = MAX(0, energies[index] - noise_energy);
       if (frequency >= 1) total_energy += energy;
-      // A plain gradient, which survives any blur, has only odd frequencies.
-      if (frequency >= 2 && frequency % 2 == 0) fine_energy += energy;
+      if (is_fine(frequency)) fine_energy += energy;
     }
     energy_ratio = MIN(energy_ratio, fine_energy / MAX(MIN_DETAIL_ENERGY * block_count, total_energy));
   }

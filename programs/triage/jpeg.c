@@ -178,16 +178,15 @@ static void read_segment(struct decoder *decoder, uint8_t marker) {
   exit_with_error(message);
 }
 
-// compute_luma_energies replaces the estimates of the scans. It requires all coefficients.
+// compute_luma_energies requires all coefficients. Without them, the scans have added the energies.
 static void compute_luma_energies(struct photo *photo) {
   const struct component *luma = photo->components;
-  for (int index = 1; index < 64; index++) {
-    double sum = 0;
-    for (int block = 0; block < luma->block_count; block++) {
+  for (int block = 0; block < luma->block_count; block++) {
+    double *energies = photo->luma_energies[find_tile(photo, block, luma->block_count)];
+    for (int index = 1; index < 64; index++) {
       double value = (double)luma->coefficients[64 * block + index] * luma->quantization[index];
-      sum += value * value;
+      energies[natural_order[index]] += value * value;
     }
-    photo->luma_energies[natural_order[index]] = sum;
   }
 }
 

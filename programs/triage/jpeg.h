@@ -20,20 +20,29 @@ struct metadata {
   int size;
 };
 
+// A photo has a grid of TILES_PER_SIDE by TILES_PER_SIDE tiles, each of whole luma blocks.
+enum { TILES_PER_SIDE = 8, TILE_COUNT = TILES_PER_SIDE * TILES_PER_SIDE };
+
 struct photo {
   int width, height;
   int max_horizontal_sampling, max_vertical_sampling;
   int component_count;
   struct component components[3];
   int coefficient_count;  // 1 or 64
-  // The sum of the squares of each AC coefficient of luma, in natural order. It is an estimate in a large progressive photo.
-  double luma_energies[64];
+  // For each tile, the sum of the squares of each AC coefficient of luma, in natural order. It is an estimate in a large progressive photo.
+  double luma_energies[TILE_COUNT][64];
   // In such a photo, each of the first mask_count luma blocks has a bit for each nonzero coefficient, by zigzag index.
   // A refinement scan cannot be decoded without them.
   uint64_t *nonzero_masks;
   int mask_count;
   struct metadata exif, xmp;
 };
+
+// find_tile returns the tile of the luma block at block_index, in a grid over the first block_count blocks.
+static inline int find_tile(const struct photo *photo, int block_index, int block_count) {
+  int blocks_per_row = photo->components->blocks_per_row, column = block_index % blocks_per_row;
+  return (block_index - column) * TILES_PER_SIDE / block_count * TILES_PER_SIDE + column * TILES_PER_SIDE / blocks_per_row;
+}
 
 // natural_order maps a zigzag index to 8 * vertical + horizontal frequency.
 extern uint8_t natural_order[64];

@@ -20,6 +20,8 @@ struct scan {
   struct bit_reader reader;
   int empty_block_count;  // the rest of a run of blocks without new coefficients
   double energy_weight;   // the number of blocks that each decoded block stands for
+  int tiled_block_count;  // the luma blocks that stand for the whole photo
+  double *energies;       // of the current luma block's tile
 };
 
 // read_empty_block_count returns the length of a run that includes the current block.
@@ -30,7 +32,7 @@ static void add_luma_energy(struct scan *scan, int block_index, int index, int v
   struct photo *photo = scan->photo;
   // The middle of the range that the missing low bits could give.
   int64_t magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) * photo->components->quantization[index] >> 1;
-  photo->luma_energies[natural_order[index]] += scan->energy_weight * magnitude * magnitude;
+  scan->energies[natural_order[index]] += scan->energy_weight * magnitude * magnitude;
   if (block_index < photo->mask_count) photo->nonzero_masks[block_index] |= 1ull << index;
 }
 
@@ -91,6 +93,7 @@ static void refine_ac_coefficients(struct scan *scan, const struct scan_componen
 
 static void read_block(struct scan *scan, struct scan_component *entry, int block_index) {
   int16_t *block = entry->component->coefficients + block_index * scan->photo->coefficient_count;
+  if (entry->component == scan->photo->components) scan->energies = scan->photo->luma_energies[find_tile(scan->photo, block_index, scan->tiled_block_count)];
   if (scan->first_index == 0 && scan->is_refinement) {
     block[0] |= read_bits(&scan->reader, 1) << scan->shift;
   } else if (scan->first_index == 0) {
@@ -119,10 +122,12 @@ static void read_units(struct scan *scan, int restart_interval) {
   int units_per_row = divide_rounding_up(photo->width * (is_interleaved ? 1 : first->horizontal_sampling), 8 * photo->max_horizontal_sampling);
   int row_count = divide_rounding_up(photo->height * (is_interleaved ? 1 : first->vertical_sampling), 8 * photo->max_vertical_sampling);
   scan->energy_weight = 1;
+  scan->tiled_block_count = photo->components->block_count;
   if (scan->is_refinement && scan->first_index >= photo->coefficient_count) {
     // The rows that have masks stand for all.
     int masked_row_count = MIN(row_count, photo->mask_count / first->blocks_per_row);
     scan->energy_weight = (double)row_count / MAX(1, masked_row_count);
+    if (masked_row_count < row_count) scan->tiled_block_count = masked_row_count * first->blocks_per_row;
     row_count = masked_row_count;
   }
   for (int unit = 0; unit < units_per_row * row_count; unit++) {

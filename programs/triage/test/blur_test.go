@@ -49,6 +49,30 @@ func TestBlurredPhotoHasNoWaterFractionAtAnyNoise(t *testing.T) {
 	}
 }
 
+// Cameras write a time or a position into the photo, after the lens has blurred it.
+func TestOverlayDoesNotSharpenABlurredPhoto(t *testing.T) {
+	for _, width := range []int{640, 2400} {
+		height := width * 3 / 4
+		for name, overlay := range map[string]image.Rectangle{
+			"line":         image.Rect(width/50, height*94/100, width/2, height*97/100),
+			"box":          image.Rect(width/20, height*80/100, width*19/20, height*98/100),
+			"rotated line": image.Rect(width*94/100, 0, width*97/100, height),
+		} {
+			scene := drawDefocusedField(width, height, float64(width)/30)
+			for y := overlay.Min.Y; y < overlay.Max.Y; y++ {
+				for x := overlay.Min.X; x < overlay.Max.X; x++ {
+					if x%7 < 2 || y%9 < 2 {
+						scene.Y[scene.YOffset(x, y)] = 255
+					}
+				}
+			}
+			if result := runTriage(t, encodeJPEG(t, scene)); result.Blur < blurThreshold || result.WaterFraction != nil {
+				t.Errorf("%s at width %d: report is %+v; expected a blurred photo without a water fraction", name, width, result)
+			}
+		}
+	}
+}
+
 // getWaterEstimate returns the network's estimate, also for a blurred photo.
 func getWaterEstimate(result report) float64 {
 	return *cmp.Or(result.WaterFraction, result.UnreliableWaterFraction)
