@@ -39,6 +39,27 @@ A blur of 4 pixels in 4,000 does not harm the estimate, but no threshold on the 
 
 A photo that is all calm water has no detail either. So the estimate stays in the output as `unreliable_water_fraction`, and the page lists the unscored photos by it, and says that they may be water.
 
+## Burnt-in text
+
+An independent test added one line of text to a blurred photo, as camera apps do. Its score fell from 0.69 to 0.02, and it ranked first with 0.995 of water. The energies were sums over the photo, so 1% of the blocks could supply all fine detail. They are now kept for 8 by 8 tiles.
+
+The table has the share of 22 large drone photos that count as blurred. 220 smaller flood photos were used too, and ranked the options alike.
+
+| Tiles that count | Sharp | Sharp, at 30% of the contrast | Blurred, with a line | With a box | With four corners |
+| --- | --- | --- | --- | --- | --- |
+| All | 0% | 5% | 0% | 0% | 0% |
+| The inner 6 by 6 | 0% | 23% | 100% | 0% | 100% |
+| The inner 4 by 4 | 5% | 23% | 100% | 100% | 100% |
+| All but the 8 most detailed | 0% | 23% | 100% | 86% | 36% |
+| All but the 16 most detailed | 0% | 50% | 100% | 100% | 100% |
+| **Without those of the 16 that exceed the 17th four times** | 0% | 5% | 100% | 100% | 100% |
+
+On 300 AIDER photos, scored once afterwards through the module, the blurred ones with a line, a box and corners went from 176, 0 and 36 to 300, 299 and 300. It costs three sharp photos: 5 count as blurred, against 2.
+
+Two other changes failed. Lower floors for noise and detail cured the photos of low contrast, and then missed all strongly blurred large photos with a noise of 1. A noise floor that follows the quantization step found strongly blurred, noisy photos of quality 75 (100% against 0%), and called 59% of the sharp ones of quality 60 blurred. The README names that limit.
+
 ## XMP
 
 Some DJI photos have an empty EXIF GPS directory. The three public photos at hand with a position in XMP give ExifTool's values after their EXIF position is removed. The positions of exifr's 43 fixtures are unchanged.
+
+Unsigned degrees beside `GPSLatitudeRef` gave the northern hemisphere until an independent test tried that form. A reference now gives the sign, and one that contradicts the value withholds the position.

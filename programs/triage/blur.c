@@ -17,7 +17,12 @@ static const double OVERLAY_FACTOR = 4;
 // A plain gradient, which survives any blur, has only odd frequencies.
 static bool is_fine(int frequency) { return frequency >= 2 && frequency % 2 == 0; }
 
-// add_scene_energies adds the energies of the tiles without an overlay to energies, and returns their number of blocks.
+static double get_energy(const struct photo *photo, int tile, int zigzag_index) {
+  double step = photo->components->quantization[zigzag_index];
+  return photo->luma_energies[tile][zigzag_index] * step * step;
+}
+
+// add_scene_energies adds the energies of the tiles without an overlay to energies, in natural order, and returns their number of blocks.
 static int add_scene_energies(const struct photo *photo, double *energies) {
   static int block_counts[TILE_COUNT];
   static double fine_energies[TILE_COUNT];
@@ -25,7 +30,8 @@ static int add_scene_energies(const struct photo *photo, double *energies) {
   for (int block = 0; block < total_count; block++) used_tile_count += block_counts[find_tile(photo, block, total_count)]++ == 0;
   for (int tile = 0; tile < TILE_COUNT; tile++) {
     for (int index = 0; index < 64; index++) {
-      if (is_fine(index % 8) || is_fine(index / 8)) fine_energies[tile] += photo->luma_energies[tile][index] / MAX(1, block_counts[tile]);
+      bool is_fine_detail = is_fine(natural_order[index] % 8) || is_fine(natural_order[index] / 8);
+      if (is_fine_detail) fine_energies[tile] += get_energy(photo, tile, index) / MAX(1, block_counts[tile]);
     }
   }
   for (int tile = 0; tile < TILE_COUNT; tile++) {
@@ -33,7 +39,7 @@ static int add_scene_energies(const struct photo *photo, double *energies) {
     for (int other = 0; other < TILE_COUNT; other++) similar_count += OVERLAY_FACTOR * fine_energies[other] >= fine_energies[tile];
     if (similar_count <= used_tile_count / 4) continue;
     scene_block_count += block_counts[tile];
-    for (int index = 0; index < 64; index++) energies[index] += photo->luma_energies[tile][index];
+    for (int index = 0; index < 64; index++) energies[natural_order[index]] += get_energy(photo, tile, index);
   }
   return scene_block_count;
 }

@@ -4,7 +4,7 @@
 
 enum {
   MAX_CODE_LENGTH = 16,
-  LOOKUP_BITS = 9,  // a code of up to this length is decoded by one table lookup
+  LOOKUP_BITS = 11,  // a code of up to this length is decoded by one table lookup
 };
 
 struct huffman_table {
@@ -27,6 +27,19 @@ _Noreturn void exit_as_corrupt(void);
 
 // parse_huffman_table reads 16 code counts and their symbols. It returns their size, or 0 if they are invalid.
 int parse_huffman_table(struct huffman_table *table, const uint8_t *data, int size);
+
+// refill_without_marker adds 32 bits to at most 32, unless the next 4 bytes are not buffered or one of them is 0xff.
+static inline bool refill_without_marker(uint64_t *bits, int *bit_count) {
+  const uint8_t *next = input.next;
+  if (input.end - next < 4) return false;
+  uint32_t word;
+  __builtin_memcpy(&word, next, sizeof word);
+  if ((~word - 0x01010101) & word & 0x80808080) return false;
+  *bits |= (uint64_t)__builtin_bswap32(word) << (32 - *bit_count);
+  *bit_count += 32;
+  input.next = next + 4;
+  return true;
+}
 
 // refill_bits loads as many bytes as fit, and exits with an error if reader then has fewer than required_count bits.
 void refill_bits(struct bit_reader *reader, int required_count);

@@ -184,8 +184,8 @@ static void compute_luma_energies(struct photo *photo) {
   for (int block = 0; block < luma->block_count; block++) {
     double *energies = photo->luma_energies[find_tile(photo, block, luma->block_count)];
     for (int index = 1; index < 64; index++) {
-      double value = (double)luma->coefficients[64 * block + index] * luma->quantization[index];
-      energies[natural_order[index]] += value * value;
+      double value = luma->coefficients[64 * block + index];
+      energies[index] += value * value;
     }
   }
 }

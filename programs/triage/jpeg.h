@@ -29,7 +29,7 @@ struct photo {
   int component_count;
   struct component components[3];
   int coefficient_count;  // 1 or 64
-  // For each tile, the sum of the squares of each AC coefficient of luma, in natural order. It is an estimate in a large progressive photo.
+  // For each tile, the sum of the squares of each quantized AC coefficient of luma, in zigzag order. It is an estimate in a large progressive photo.
   double luma_energies[TILE_COUNT][64];
   // In such a photo, each of the first mask_count luma blocks has a bit for each nonzero coefficient, by zigzag index.
   // A refinement scan cannot be decoded without them.

@@ -17,6 +17,7 @@ struct scan {
   struct scan_component components[3];
   int component_count, first_index, last_index, shift;
   bool is_refinement;
+  bool discards_coefficients;  // It is a baseline scan of a photo that keeps only DC coefficients.
   struct bit_reader reader;
   int empty_block_count;  // the rest of a run of blocks without new coefficients
   double energy_weight;   // the number of blocks that each decoded block stands for
@@ -31,14 +32,52 @@ static int read_empty_block_count(struct scan *scan, int exponent) { return (1 <
 static void add_luma_energy(struct scan *scan, int block_index, int index, int value) {
   struct photo *photo = scan->photo;
   // The middle of the range that the missing low bits could give.
-  int64_t magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) * photo->components->quantization[index] >> 1;
-  scan->energies[natural_order[index]] += scan->energy_weight * magnitude * magnitude;
+  double magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) / 2.0;
+  scan->energies[index] += scan->energy_weight * magnitude * magnitude;
   if (block_index < photo->mask_count) photo->nonzero_masks[block_index] |= 1ull << index;
+}
+
+// read_common_coefficients does most of the work for a large baseline photo, without a call or a bit reader in memory.
+// It reads the AC coefficients of a block from index on, and adds their squares to energies unless that is NULL. It returns
+// the index before an end-of-block code, a long code, an error or a marker, which read_ac_coefficients then handles.
+__attribute__((always_inline)) static inline int read_common_coefficients(struct bit_reader *reader, const uint16_t *lookup, double *energies, int index) {
+  uint64_t bits = reader->bits;
+  int available_count = reader->bit_count;
+  while (index < 64) {
+    if (available_count < 32 && !refill_without_marker(&bits, &available_count)) break;
+    unsigned entry = lookup[bits >> (64 - LOOKUP_BITS)], length = entry >> 8, bit_count = entry & 15, next_index = index + (entry >> 4 & 15);
+    if (bit_count == 0 || next_index > 63) break;
+    bits <<= length;
+    if (energies != NULL) {
+      // A negative value has a first bit of 0, and the complement of its magnitude.
+      double magnitude = (int64_t)((bits ^ ~((int64_t)bits >> 63)) >> (64 - bit_count));
+      energies[next_index] += magnitude * magnitude;
+    }
+    bits <<= bit_count;
+    available_count -= length + bit_count;
+    index = next_index + 1;
+  }
+  *reader = (struct bit_reader){bits, available_count};
+  return index;
+}
+
+__attribute__((noinline)) static int add_common_energies(struct scan *scan, const uint16_t *lookup, int index) {
+  __builtin_assume(scan->energies != NULL);
+  return read_common_coefficients(&scan->reader, lookup, scan->energies, index);
+}
+
+__attribute__((noinline)) static int skip_common_coefficients(struct scan *scan, const uint16_t *lookup, int index) {
+  return read_common_coefficients(&scan->reader, lookup, NULL, index);
 }
 
 static void read_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block, int block_index) {
   struct photo *photo = scan->photo;
   for (int index = MAX(1, scan->first_index); index <= scan->last_index && scan->empty_block_count == 0; index++) {
+    if (scan->discards_coefficients) {
+      index = entry->component == photo->components ? add_common_energies(scan, entry->ac_table->lookup, index)
+                                                    : skip_common_coefficients(scan, entry->ac_table->lookup, index);
+      if (index == 64) break;
+    }
     int symbol = read_symbol(&scan->reader, entry->ac_table), zero_count = symbol >> 4, bit_count = symbol & 15;
     if (bit_count == 0 && zero_count < 15) {
       scan->empty_block_count = read_empty_block_count(scan, zero_count);
@@ -172,6 +211,7 @@ bool read_scan(struct decoder *decoder, const uint8_t *header, int size) {
   scan.last_index = parameters[1];
   scan.is_refinement = parameters[2] >> 4 != 0;
   scan.shift = parameters[2] & 15;
+  scan.discards_coefficients = !decoder->is_progressive && decoder->photo.coefficient_count == 1;
   scan.reader.bits = scan.reader.bit_count = scan.empty_block_count = scan.component_count = 0;
   if (scan.first_index > scan.last_index || scan.last_index > 63 || (scan.first_index > 0 && header[0] > 1)) return false;
   for (int index = 0; index < header[0]; index++) {

@@ -4,7 +4,7 @@
 // Sharpens the probabilities, so that many doubtful cells of a dry photo do not add up to a pond.
 enum { LOGIT_FACTOR = 2 };
 
-// A layer is a 3x3 convolution with zero padding. input_count is a multiple of 4.
+// A layer is a 3x3 convolution with zero padding. input_count is a multiple of 4, and output_count is 1 or a multiple of 8.
 struct layer {
   int input_count, output_count, stride, dilation;
   const float *scales, *biases;  // per output channel
@@ -41,13 +41,22 @@ static void copy_patch(const struct image *source, int center_x, int center_y, i
   }
 }
 
-// compute_dot_product keeps four sums, so that the additions can overlap. size is a multiple of 4.
-static float compute_dot_product(const float *first, const float *second, int size) {
-  float sums[4] = {0};
-  for (const float *end = first + size; first < end; first += 4, second += 4) {
-    for (int lane = 0; lane < 4; lane++) sums[lane] += first[lane] * second[lane];
+// The weights of GROUP_SIZE output channels are interleaved, LANE_COUNT at a time.
+enum { LANE_COUNT = 4, GROUP_SIZE = 8 };
+typedef float float_lanes __attribute__((vector_size(LANE_COUNT * sizeof(float))));
+
+// compute_dot_products multiplies patch by each channel of a group. size is a multiple of LANE_COUNT.
+// The highest address is read first, so that one bounds check covers the whole group.
+__attribute__((noinline, target("simd128"))) static void compute_dot_products(const float *patch, const float *group, int size, float *products) {
+  float_lanes sums[GROUP_SIZE] = {0};
+  const volatile float_lanes *weights = (const float_lanes *)group;
+  for (const float_lanes *values = (const float_lanes *)patch, *end = values + size / LANE_COUNT; values < end; values++, weights += GROUP_SIZE) {
+    __asm__("" : "+r"(weights));  // keeps the offsets constant
+#pragma unroll
+    for (int channel = GROUP_SIZE - 1; channel >= 0; channel--) sums[channel] += *values * weights[channel];
   }
-  return sums[0] + sums[1] + sums[2] + sums[3];
+#pragma unroll
+  for (int channel = 0; channel < GROUP_SIZE; channel++) products[channel] = sums[channel][0] + sums[channel][1] + sums[channel][2] + sums[channel][3];
 }
 
 // apply_layer follows a hidden layer with a ReLU, and adds source if it has the shape of the output.
@@ -55,13 +64,20 @@ static struct image apply_layer(const struct layer *layer, const struct image *s
   struct image output = allocate_image(source->width / layer->stride, source->height / layer->stride, layer->output_count);
   bool is_residual = layer->stride == 1 && layer->input_count == layer->output_count;
   int patch_size = 9 * layer->input_count;
-  float *patch = allocate_zeroed((1 + layer->output_count) * patch_size * sizeof(float)), *weights = patch + patch_size;
-  for (int index = 0; index < layer->output_count * patch_size; index++) weights[index] = layer->weights[index] * layer->scales[index / patch_size];
+  float *patch = allocate_zeroed((1 + MAX(GROUP_SIZE, layer->output_count)) * patch_size * sizeof(float)), *weights = patch + patch_size;
+  for (int channel = 0; channel < layer->output_count; channel++) {
+    float *first = weights + channel / GROUP_SIZE * GROUP_SIZE * patch_size + channel % GROUP_SIZE * LANE_COUNT;
+    for (int index = 0; index < patch_size; index++) {
+      first[index / LANE_COUNT * LANE_COUNT * GROUP_SIZE + index % LANE_COUNT] = layer->weights[channel * patch_size + index] * layer->scales[channel];
+    }
+  }
+  float products[GROUP_SIZE];
   for (int y = 0; y < output.height; y++) {
     for (int x = 0; x < output.width; x++) {
       copy_patch(source, x * layer->stride, y * layer->stride, layer->dilation, patch);
       for (int channel = 0; channel < layer->output_count; channel++) {
-        float value = layer->biases[channel] + compute_dot_product(patch, weights + channel * patch_size, patch_size);
+        if (channel % GROUP_SIZE == 0) compute_dot_products(patch, weights + channel * patch_size, patch_size, products);
+        float value = layer->biases[channel] + products[channel % GROUP_SIZE];
         get_pixel(&output, x, y)[channel] = (is_hidden ? MAX(0, value) : value) + (is_residual ? get_pixel(source, x, y)[channel] : 0);
       }
     }
