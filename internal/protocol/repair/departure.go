@@ -79,7 +79,7 @@ func (r *Repair) queueDepartingShards(isSelected func(model.Shard) bool) {
 // mayHaveSoleRecords reports whether a recovery or an upgrade may have left jobs of the shard on this device alone. Only a member can pass them on (C7).
 func (r *Repair) mayHaveSoleRecords(id model.Shard) bool {
 	return r.ledger.HasDisputed(id) || len(r.ledger.ListOverflowCopies(id)) > 0 ||
-		r.needsDepartureCheck(id) || r.hasShardCopy(id) && !r.departure.hasLeft && r.hasPendingRecordBeforeRecovery(id)
+		r.needsDepartureCheck(id) || r.hasShardCopy(id) && !r.departure.hasLeft && r.hasPendingRecordBeforeRecovery(id, true)
 }
 
 func (r *Repair) needsDepartureCheck(id model.Shard) bool {

@@ -152,6 +152,31 @@ func TestDeviceStaysJustAfterAnotherHasCrashed(t *testing.T) {
 	})
 }
 
+func TestJobWithLostInputKeepsNoDeviceFromLeaving(t *testing.T) {
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 3
+		s.formMesh(6)
+		job := s.createJob()
+		payload := s.createPayload(job, sharedProgram, 64<<10)
+		for _, d := range s.listDevices() {
+			d.process.executorPausedUntil = never // No run finishes before the power cut.
+		}
+		s.requestAnswer(s.drawProcess(isReachable), job, payload, 0)
+		s.crashDevices(s.listDevices())
+		s.destroyBlob(payload.Spec.Input)
+		s.startStoppedDevices()
+		s.awaitReadiness("the restart", history.CommitTimeout)
+		s.requireDepartures(s.listGroupDevices(s.latestView.GetGroup(0))[0])
+		s.runFor(time.Minute)
+		if answer := s.requestAnswer(s.drawProcess(isReachable), job, nil, 0); answer.Cause != model.CausePayloadLost {
+			s.fail("lost-job", "a read has state %d and cause %d; expected CausePayloadLost", answer.State, answer.Cause)
+		}
+		if answer := s.requestAnswer(s.drawProcess(isReachable), job, payload, 20*time.Second); answer.State != model.StateCommitted {
+			s.fail("no-progress", "the repeated submission has state %d; expected it to commit", answer.State)
+		}
+	})
+}
+
 func TestEvictionIsNoPermanentLeave(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		s.tuning.ShardCount = 1
