@@ -88,7 +88,7 @@ func TestRepeatedRowsAreRefused(t *testing.T) {
 
 func TestLargestDatedSheetFitsInMemory(t *testing.T) {
 	input := []byte("date,site,item,Qty received\n")
-	for index := 0; len(input) < 4_150_000; index++ {
+	for index := 0; len(input) < 4_280_000; index++ {
 		input = fmt.Appendf(input, "%d,C%d,I%d,%d\n", index/maxGroupCount+1, index%maxGroupCount/100, index%100, index%7+1)
 	}
 	requireOutput(t, input)

@@ -47,7 +47,7 @@ func TestLargestSheet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	input := []byte("site;item;quantity received\n")
 	totals := make([]big.Rat, maxGroupCount)
-	for row := 0; len(input) < 4_150_000; row++ {
+	for row := 0; len(input) < 4_280_000; row++ {
 		index, hundredths := row*7%maxGroupCount, random.Int64N(100_000)
 		input = fmt.Appendf(input, "Camp %03d;Item %02d;%d,%02d\n", index/100, index%100, hundredths/100, hundredths%100)
 		totals[index].Add(&totals[index], big.NewRat(hundredths, 100))

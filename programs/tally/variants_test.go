@@ -108,7 +108,7 @@ func TestFormulasOnEmptyAndTextCellsAreChecked(t *testing.T) {
 func TestLargestSheetWithAreasFitsInMemory(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 2))
 	input := []byte("Date,Region,District,Site,Item,Qty received,Unit\n")
-	for index := range 106_665 {
+	for index := range 110_000 {
 		input = fmt.Appendf(input, "2027-01-%02d,R%d,D%d,Camp %d,Rice,%d,kg\n", 1+index/maxGroupCount, index%4, index%20, index%maxGroupCount, 10+random.IntN(89))
 	}
 	// The peak varies with the timing of the collector, so it needs a margin.

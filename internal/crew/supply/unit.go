@@ -1,9 +1,6 @@
 package supply
 
-import (
-	"strings"
-	"sync"
-)
+import "strings"
 
 // unitSpellings has the folded spellings of each unit, separated by slashes. The first is its key.
 // Words that can mean different amounts, such as bag and sack, or ton and tonne, are different units.
@@ -17,22 +14,19 @@ const unitSpellings = "kg/kgs/kilo/kilos/kilogram/kilograms/kilogramme/kilogramm
 	"dozen/dozens sachet/sachets tablet/tablets dose/doses vial/vials tube/tubes cup/cups " +
 	"sac/sacs boîte/boîtes/boite/boites saco/sacos caja/cajas caixa/caixas usd eur"
 
-var getUnitKeys = sync.OnceValue(func() map[string]string {
-	keys := make(map[string]string, 160)
-	for _, unit := range strings.Fields(unitSpellings) {
-		spellings := strings.Split(unit, "/")
-		for _, spelling := range spellings {
-			keys[spelling] = spellings[0]
-		}
-	}
-	return keys
-})
+var unitTable = WordTable{List: unitSpellings}
 
 // FoldUnit returns the key that all listed spellings of a unit share, or FoldName(unit) if it is not listed.
 func FoldUnit(unit string) (key string, isListed bool) {
 	folded := FoldName(unit)
-	if key, isListed = getUnitKeys()[folded]; isListed {
-		return key, true
+	offset := unitTable.FindEntry(folded)
+	if offset < 0 {
+		return folded, false
 	}
-	return folded, false
+	start := strings.LastIndexByte(unitSpellings[:offset], ' ') + 1
+	end := start
+	for end < len(unitSpellings) && unitSpellings[end] != ' ' && unitSpellings[end] != '/' {
+		end++
+	}
+	return unitSpellings[start:end], true
 }

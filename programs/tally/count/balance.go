@@ -37,7 +37,7 @@ func (h *header) resolveStockCard() (isBalanceProven bool) {
 // checkBalance asks about a stock card whose balance is not what the row's movements leave. An outflow may have either sign.
 func (t *table) checkBalance(row *sheet.Row, r *record) error {
 	h := t.header
-	if !h.isStockCard || h.columns[h.indexes[quantityRole]].isAnswered {
+	if h.columns[h.indexes[quantityRole]].isAnswered {
 		return nil
 	}
 	for mark, excess := range r.quantity.values {

@@ -87,7 +87,7 @@ func (t *table) readCell(h *header, row *sheet.Row, index int, text string, r *r
 			c.raiseDoubtAboutCell(row.Number, text)
 			return nil
 		}
-		c.lastText = strings.Clone(text)
+		c.lastText = text
 	}
 	switch c.role {
 	case detailRole:
@@ -100,7 +100,7 @@ func (t *table) readCell(h *header, row *sheet.Row, index int, text string, r *r
 		// A sum, because joined files can order their columns differently.
 		r.lotHash += hashIdentifier(extendHash(0, c.keyPart), text)
 	case referenceRole:
-		if strings.ContainsFunc(text, unicode.IsDigit) { // "unknown" identifies no delivery
+		if c.check == codeCheck || strings.ContainsFunc(text, unicode.IsDigit) { // "unknown" identifies no delivery
 			r.reference, r.isReceipt = text, c.kind == receivedKind
 		}
 	case submissionRole:

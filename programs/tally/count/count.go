@@ -10,7 +10,6 @@ package count
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -123,20 +122,24 @@ func formatChoices(choices []supply.Choice) (text string) {
 func (t *table) countCSV(input io.Reader) error {
 	text := sheet.DecodeText(input)
 	// A buffer of maxPreambleSize would take a tenth of a small sheet's time.
-	preamble, err := io.ReadAll(io.LimitReader(text, maxPreambleSize))
+	content, err := io.ReadAll(io.LimitReader(text, maxPreambleSize))
 	if err != nil {
 		return err
 	}
-	if bytes.IndexByte(preamble, 0) >= 0 {
+	preamble := string(content)
+	if len(preamble) < maxPreambleSize {
+		text = nil
+	}
+	if strings.IndexByte(preamble, 0) >= 0 {
 		return errors.New("the input is not CSV text or an xlsx workbook without a password; " + encodingAdvice)
 	}
 	var best *header
 	var bestDelimiter rune
 	for _, delimiter := range ",;\t|" {
-		if best != nil && (best.countListedRoles() == requiredRoleCount || !bytes.ContainsRune(preamble, delimiter)) {
+		if best != nil && (best.countListedRoles() == requiredRoleCount || !strings.ContainsRune(preamble, delimiter)) {
 			continue
 		}
-		found, err := findHeader(sheet.NewCSVReader(bytes.NewReader(preamble), delimiter))
+		found, err := findHeader(sheet.NewCSVReader(preamble, nil, delimiter))
 		if err != nil {
 			return err
 		}
@@ -148,5 +151,5 @@ func (t *table) countCSV(input io.Reader) error {
 		return errors.New("the input is empty: no header row names the columns site, item and quantity")
 	}
 	t.template, t.header = best.computeTemplate(), best
-	return t.countRows(sheet.NewCSVReader(io.MultiReader(bytes.NewReader(preamble), text), bestDelimiter))
+	return t.countRows(sheet.NewCSVReader(preamble, text, bestDelimiter))
 }

@@ -46,3 +46,39 @@ func combineHashes(values ...uint64) (hash uint64) {
 	}
 	return hash
 }
+
+// hashIndex maps keys to numbers above 0, by linear probing. In WebAssembly it is several times faster than a map.
+type hashIndex struct {
+	entries []hashEntry
+	count   int
+}
+
+type hashEntry struct {
+	key    uint64
+	number int32
+}
+
+// findEntry returns the entry of key, or else the free one that addEntry would use, whose number is 0.
+func (x *hashIndex) findEntry(key uint64) *hashEntry {
+	for index := int(key * 0x9e3779b97f4a7c15 >> 40); ; index++ {
+		if entry := &x.entries[index&(len(x.entries)-1)]; entry.number == 0 || entry.key == key {
+			return entry
+		}
+	}
+}
+
+func newHashIndex() hashIndex { return hashIndex{entries: make([]hashEntry, 128)} }
+
+func (x *hashIndex) addEntry(key uint64, number int) {
+	x.count++
+	if 3*x.count > 2*len(x.entries) {
+		entries := x.entries
+		x.entries = make([]hashEntry, 4*len(entries))
+		for _, entry := range entries {
+			if entry.number != 0 {
+				*x.findEntry(entry.key) = entry
+			}
+		}
+	}
+	*x.findEntry(key) = hashEntry{key, int32(number)}
+}

@@ -35,6 +35,8 @@ type header struct {
 	// indexes has the column of each role, or -1. resolveRoles sets it, and isStockCard.
 	indexes     [singleRoleCount]int
 	isStockCard bool
+	// hasOnlyListedNames means that each column so far is the site, item, quantity or unit, without an answer.
+	hasOnlyListedNames bool
 }
 
 func parseHeader(row *sheet.Row) *header {
@@ -48,7 +50,7 @@ func parseHeader(row *sheet.Row) *header {
 			groupSizes[group]++
 		}
 		if title != "" {
-			h.textCount, hasNumber = h.textCount+1, hasNumber || parseQuantity(title).isNumber()
+			h.textCount, hasNumber = h.textCount+1, hasNumber || isQuantity(title)
 		}
 	}
 	if hasNumber {
@@ -217,7 +219,7 @@ func (h *header) extendColumns(a *asker, count int) {
 		if c.role != unknownRole && c.role < singleRoleCount {
 			c.raiseDoubt("It needs a title to be the " + roleNames[c.role] + ".")
 		}
-		h.columns = append(h.columns, c)
+		h.columns, h.hasOnlyListedNames = append(h.columns, c), false
 	}
 }
 
@@ -262,6 +264,7 @@ func (h *header) resolveRoles(a *asker, hasTitleSite bool) {
 		h.indexes[dateRole] < 0 {
 		h.indexes[dateRole], h.columns[index].role = index, dateRole
 	}
+	h.hasOnlyListedNames = !slices.ContainsFunc(h.columns, func(c column) bool { return c.role == unknownRole || c.role > unitRole || c.isAnswered })
 }
 
 // chooseColumn returns the one column with a role. An answer precedes a title, and the other columns need another role.

@@ -2,7 +2,6 @@ package count
 
 import (
 	"strings"
-	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -128,39 +127,27 @@ var (
 		"dispatch sent thousands millions perime perimes besoin besoins vencido vencidos danado solicitado")
 )
 
-// wordSet is built at its first use, because a job pays for each table that it builds.
-type wordSet func() map[string]bool
+type wordSet struct{ table supply.WordTable }
 
-//go:noinline
-func newWordSet(list string) wordSet {
-	return sync.OnceValue(func() map[string]bool {
-		words := strings.Fields(list)
-		set := make(map[string]bool, len(words))
-		for _, word := range words {
-			set[word] = true
-		}
-		return set
-	})
-}
+func newWordSet(list string) *wordSet { return &wordSet{supply.WordTable{List: list}} }
 
 // hasCell reports whether the whole of text is listed.
 //
 //go:noinline
-func (s wordSet) hasCell(text string) bool {
-	const maxASCIISize = 40
-	if strings.HasSuffix(text, "?") {
+func (s *wordSet) hasCell(text string) bool {
+	switch {
+	case text == "" || text[0]-'0' <= 9 || len(text) > maxCellSize || text[len(text)-1] == '?': // no entry starts with a digit
 		return false
+	case supply.AreLetters(text):
+		return s.table.FindEntry(text) >= 0
+	case supply.IsASCII(text): // the key is on the stack, because this runs for most cells that are not numbers
+		return s.table.FindEntry(string(supply.AppendFoldedName(make([]byte, 0, 32), text))) >= 0
 	}
-	if !supply.IsASCII(text) {
-		return len(text) <= maxCellSize && s()[foldWord(text)]
-	}
-	// No entry starts with a digit. The key is on the stack, because this runs for most cells that are not numbers.
-	return text != "" && len(text) <= maxASCIISize && text[0]-'0' > 9 &&
-		s()[string(supply.AppendFoldedName(make([]byte, 0, maxASCIISize), text))]
+	return s.table.FindEntry(foldWord(text)) >= 0
 }
 
 // hasWordOf reports whether any word of text is listed.
-func (s wordSet) hasWordOf(text string) bool {
+func (s *wordSet) hasWordOf(text string) bool {
 	for word, remainingText := supply.CutWord(text); word != ""; word, remainingText = supply.CutWord(remainingText) {
 		if len(word) > 1 && s.hasCell(word) {
 			return true

@@ -83,7 +83,7 @@ func (t *table) looksLikeData(row *sheet.Row) bool {
 	var hasCell [quantityRole + 1]bool
 	for index, c := range t.header.columns {
 		if text := row.GetText(index); c.listed.role <= quantityRole && text != "" && !strings.HasSuffix(text, ":") {
-			hasCell[c.listed.role] = hasCell[c.listed.role] || c.listed.role != quantityRole || parseQuantity(text).isNumber()
+			hasCell[c.listed.role] = hasCell[c.listed.role] || c.listed.role != quantityRole || isQuantity(text)
 		}
 	}
 	return hasCell[siteRole] && hasCell[itemRole] && hasCell[quantityRole]
@@ -129,8 +129,8 @@ func listUnknownWords(text string) (unknownWords []string) {
 		word = foldWord(word)
 		isNumber := supply.AreDigits(word) && (word == "00" || !strings.HasSuffix(word, "000")) // 000 and 1000 may be a scale
 		// "Beira report", "Sofala Province"
-		isName := len(words) == 2 && (strings.EqualFold(words[1], "report") && index == 0 || areaTitles.hasCell(words[1])) && !warningWords()[word]
-		if !isNumber && !isName && !headingWords()[word] && findMonth(word) == 0 && !supply.IsListed(word, weekdays) {
+		isName := len(words) == 2 && (strings.EqualFold(words[1], "report") && index == 0 || areaTitles.hasCell(words[1])) && !warningWords.hasCell(word)
+		if !isNumber && !isName && !headingWords.hasCell(word) && findMonth(word) == 0 && !supply.IsListed(word, weekdays) {
 			unknownWords = append(unknownWords, word)
 		}
 	}
@@ -213,7 +213,7 @@ func (t *table) classifyTextRow(row *sheet.Row, r *record) (skipReason, error) {
 	for index := range row.Cells {
 		text := row.GetText(index)
 		// A merged site extends into the row, and a form can have line numbers and formulas in rows that nobody has filled.
-		isPrefilled := index < len(h.columns) && h.columns[index].role > itemRole && parseQuantity(text).isNumber() &&
+		isPrefilled := index < len(h.columns) && h.columns[index].role > itemRole && isQuantity(text) &&
 			r.name.Item == ""
 		if word, _ := supply.CutWord(text); word != "" && !row.GetProperties(index).IsMerged && !isPrefilled {
 			texts = append(texts, text)

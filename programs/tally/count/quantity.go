@@ -43,23 +43,42 @@ type writtenQuantity struct {
 	hasFixedMark bool
 }
 
-func (w writtenQuantity) isNumber() bool { return w.isValid[decimalPoint] || w.isValid[decimalComma] }
+func (w *writtenQuantity) isNumber() bool { return w.isValid[decimalPoint] || w.isValid[decimalComma] }
 
-func (w writtenQuantity) isZero() bool { return w.values == quantities{} }
+func (w *writtenQuantity) isZero() bool { return w.values == quantities{} }
 
-func (w writtenQuantity) isNegative() bool {
+func (w *writtenQuantity) isNegative() bool {
 	return min(w.values[decimalPoint], w.values[decimalComma]) < 0
 }
 
 // equals reports whether the cell equals sum under a mark with which it is valid.
-func (w writtenQuantity) equals(sum quantities) bool {
+func (w *writtenQuantity) equals(sum quantities) bool {
 	return w.isValid[decimalPoint] && w.values[decimalPoint] == sum[decimalPoint] || w.isValid[decimalComma] && w.values[decimalComma] == sum[decimalComma]
 }
 
+//go:noinline
+func isQuantity(text string) bool { return new(parseQuantity(text)).isNumber() }
+
 // parseQuantity parses a number that a person typed, optionally followed by a known unit.
 func parseQuantity(text string) (result writtenQuantity) {
-	if value, isInteger := supply.ParseDigits(text, ""); isInteger { // the usual case
-		return writtenQuantity{values: quantities{value, value}, isValid: [2]bool{true, true}, digits: text, hasFixedMark: true}
+	// The usual cases are an integer, and a number whose mark cannot group thousands.
+	size := 0
+	for size < len(text) && text[size]-'0' <= 9 {
+		size++
+	}
+	if size == len(text) {
+		if value, isValid := supply.ParseDigits(text, ""); isValid {
+			return writtenQuantity{values: quantities{value, value}, isValid: [2]bool{true, true}, digits: text, hasFixedMark: true}
+		}
+	} else if mark := text[size]; (mark == '.' || mark == ',') && len(text)-size <= len(".00") {
+		if value, isValid := supply.ParseDigits(text[:size], text[size+1:]); isValid {
+			index := decimalPoint
+			if mark == ',' {
+				index = decimalComma
+			}
+			result.values[index], result.isValid[index], result.digits = value, true, text
+			return result
+		}
 	}
 	if !supply.IsASCII(text) {
 		text = strings.Map(convertDigit, text)

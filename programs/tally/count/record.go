@@ -44,12 +44,11 @@ type rowDetails struct {
 	isExcluded bool
 }
 
-func readRecord(h *header, row *sheet.Row) record {
-	r := record{rowNumber: row.Number, quantityText: row.GetText(h.indexes[quantityRole])}
-	r.name = supply.Name{Site: readName(row, h.indexes[siteRole]), Item: readName(row, h.indexes[itemRole]),
-		Unit: row.GetText(h.indexes[unitRole])}
+// readCells fills the zero record.
+func (r *record) readCells(h *header, row *sheet.Row) {
+	r.rowNumber, r.quantityText, r.name.Unit = row.Number, row.GetText(h.indexes[quantityRole]), row.GetText(h.indexes[unitRole])
+	r.name.Site, r.name.Item = readName(row, h.indexes[siteRole]), readName(row, h.indexes[itemRole])
 	r.quantity = readQuantity(row, h.indexes[quantityRole], r.quantityText)
-	return r
 }
 
 // readQuantity parses the cell at index, whose cleaned content is text.
@@ -58,7 +57,7 @@ func readQuantity(row *sheet.Row, index int, text string) (quantity writtenQuant
 		quantity = parseStoredNumber(text)
 		quantity.unit = properties.Format.GetDisplay(text).Label
 	} else if text != "" && len(text) <= maxCellSize &&
-		(text == row.Cells[index] || !strings.Contains(strings.TrimSpace(row.Cells[index]), "\n")) {
+		(row.IsClean || text == row.Cells[index] || !strings.Contains(strings.TrimSpace(row.Cells[index]), "\n")) {
 		// Two lines, 5 and 600, are not the grouped number 5 600.
 		quantity = parseQuantity(text)
 	}
@@ -99,7 +98,10 @@ func (r *record) checkNames(h *header, row *sheet.Row) (err error) {
 	if row.Delimiter == "" {
 		err = checkNameCells(h, row)
 	}
-	return cmp.Or(err, r.key.site.checkName(siteRole), r.key.item.checkName(itemRole))
+	if err != nil || r.key.site.isChecked && r.key.item.isChecked {
+		return err
+	}
+	return cmp.Or(r.key.site.checkName(siteRole), r.key.item.checkName(itemRole))
 }
 
 func (t *term) checkName(target role) error {
@@ -170,6 +172,9 @@ func checkAnomalies(text string, anomalies sheet.Anomaly) error {
 
 // checkQuantity returns an error unless the quantity is a number that a person sees as it is stored.
 func (r *record) checkQuantity(h *header, row *sheet.Row) error {
+	if row.Delimiter != "" && r.quantity.isNumber() && r.quantity.unit == "" && !r.quantity.isNegative() {
+		return nil
+	}
 	properties := row.GetProperties(h.indexes[quantityRole])
 	if err := checkAnomalies(r.quantityText, properties.Anomalies); err != nil {
 		return fmt.Errorf("the quantity %w", err)
@@ -207,12 +212,12 @@ func isListedUnit(text string) bool {
 
 // resolveUnit returns the unit from the unit column, the quantity's cell and its title, which must agree, or else from a title row.
 func (t *table) resolveUnit(r *record) (unit *term, err error) {
-	for _, text := range [...]string{r.name.Unit, r.inheritedUnit, r.quantity.unit,
-		t.header.columns[t.header.indexes[quantityRole]].unit} {
-		if text == "" {
+	for _, text := range &[...]*string{&r.name.Unit, &r.inheritedUnit, &r.quantity.unit,
+		&t.header.columns[t.header.indexes[quantityRole]].unit} {
+		if *text == "" {
 			continue
 		}
-		other := t.sums.internTerm(&t.sums.units, text)
+		other := t.sums.internTerm(&t.sums.units, *text)
 		if other.target == nil {
 			if err = other.checkName(unitRole); err != nil {
 				return nil, err
@@ -223,8 +228,8 @@ func (t *table) resolveUnit(r *record) (unit *term, err error) {
 		}
 		if unit != nil && other.target != unit && other.target.spelling != "" && t.openCount == 0 {
 			return nil, fmt.Errorf("it has two units, %q and %q; keep one", unit.spelling, other.spelling)
-		} else if other.target.spelling != "" {
-			unit = cmp.Or(unit, other.target)
+		} else if unit == nil && other.target.spelling != "" {
+			unit = other.target
 		}
 	}
 	if unit == nil {

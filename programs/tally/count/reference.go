@@ -10,24 +10,34 @@ import (
 
 // referenceSet collects the waybill numbers of the counted rows, as long as each row has one and all fit a report.
 type referenceSet struct {
-	references   []string
-	lastText     string
+	references []string
+	// seenTexts has the hashes of the cells that have given them.
+	seenTexts    hashIndex
 	size         int
 	isIncomplete bool
 }
 
 func (s *referenceSet) addReference(text string, isReceipt bool) {
-	if s.isIncomplete || text == s.lastText && text != "" {
+	if s.isIncomplete = s.isIncomplete || text == ""; s.isIncomplete {
 		return
+	}
+	hash := hashField(text)
+	if isReceipt {
+		hash++
+	}
+	if s.seenTexts.findEntry(hash).number != 0 {
+		return
+	} else if s.seenTexts.count < maxCachedSpellingCount {
+		s.seenTexts.addEntry(hash, 1)
 	}
 	folded := foldReference(text)
 	if isReceipt {
 		folded = supply.ReceiptPrefix + folded
 	}
 	if !slices.Contains(s.references, folded) {
-		s.references, s.size = append(s.references, folded), s.size+len(folded)+1
+		s.references, s.size = append(s.references, strings.Clone(folded)), s.size+len(folded)+1
 	}
-	s.lastText, s.isIncomplete = strings.Clone(text), text == "" || s.size > supply.MaxReferencesSize
+	s.isIncomplete = s.size > supply.MaxReferencesSize
 }
 
 func (s *referenceSet) listReferences() []string {
@@ -41,7 +51,7 @@ func (s *referenceSet) listReferences() []string {
 // hashReference covers only the numbers, because "WB-17" may be "17". A collision only causes a question.
 func hashReference(text string) (hash uint64) {
 	for word, remainingText := supply.CutWord(strings.TrimSuffix(text, ".0")); word != ""; word, remainingText = supply.CutWord(remainingText) {
-		if startsWithNumber(word) {
+		if word[0]-'0' <= 9 || word[0] > unicode.MaxASCII && startsWithNumber(word) {
 			hash = extendHash(hash, strings.TrimLeft(word, "0"))
 		}
 	}

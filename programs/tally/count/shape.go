@@ -42,7 +42,7 @@ func (s *shapeChecker) checkWidth(h *header, row *sheet.Row) error {
 
 // checkQuotes finds a quote that was not closed, and so took in the rows after it.
 func checkQuotes(h *header, row *sheet.Row) error {
-	if row.Delimiter == "" {
+	if row.Delimiter == "" || row.IsClean {
 		return nil
 	}
 	for index, cell := range row.Cells {

@@ -54,6 +54,7 @@ type table struct {
 
 func newTable(options supply.Options) (*table, error) {
 	t := &table{sums: newAccumulator(), areas: map[string][]areaReference{}, repairs: parseRepairs(options.Answers)}
+	t.references.seenTexts = newHashIndex()
 	t.asker = asker{options: options, usedOptions: supply.Options{Answers: map[string]string{}}, askedKeys: map[string]bool{}}
 	if options.Day != "" {
 		date, form := parseDate(options.Day, false)
@@ -112,7 +113,7 @@ func (t *table) checkSheet() (err error) {
 		return fmt.Errorf("no row is dated %s, and only the rows of the sheet's day count in a running log; send it for the day of its rows",
 			t.options.Day)
 	}
-	t.repeats.rows, t.areas, t.submissions, t.sums.groupsByTerms = rowSet{}, nil, nil, nil
+	t.repeats.rows, t.areas, t.submissions, t.sums.groupsByTerms = rowSet{}, nil, nil, hashIndex{}
 	if len(t.sums.groups) > maxGroupCount/4 {
 		sheet.CollectGarbage() // nothing below yields to the collector
 	}
@@ -140,7 +141,8 @@ func (t *table) addRow(row *sheet.Row) error {
 	if err := checkQuotes(h, row); err != nil {
 		return err
 	}
-	r := readRecord(h, row)
+	var r record
+	r.readCells(h, row)
 	if !r.quantity.isNumber() {
 		if isHeader, err := t.replaceHeader(row); isHeader {
 			return cmp.Or(err, checkDisplay(row))
@@ -277,7 +279,9 @@ func (t *table) addRecord(row *sheet.Row, r *record) error {
 			return err
 		}
 	}
-	r.applyOtherChoices(t.header, row)
+	if !t.header.hasOnlyListedNames {
+		r.applyOtherChoices(t.header, row)
+	}
 	reason, err := t.classifyRow(row, r)
 	if err == nil && reason == noReason {
 		reason, err = t.checkRecord(row, r)
@@ -304,13 +308,15 @@ func (t *table) checkRecord(row *sheet.Row, r *record) (skipReason, error) {
 	if err == nil && row.IsHidden {
 		err = errHiddenRow
 	}
-	if err == nil {
+	if err == nil && (!h.hasOnlyListedNames || len(row.Cells) > len(h.columns)) {
 		err = t.readOtherCells(h, row, r)
 	}
 	if err != nil {
 		return noReason, err
 	}
-	t.addFormulas(row)
+	if row.Delimiter == "" {
+		t.addFormulas(row)
+	}
 	switch {
 	case t.isBelowExcludedHeading(r) || r.isExcluded:
 		return answerReason, nil
@@ -318,7 +324,8 @@ func (t *table) checkRecord(row *sheet.Row, r *record) (skipReason, error) {
 		return blankReason, t.askAboutBlankQuantity(r)
 	}
 	r.key.site, r.key.item = t.sums.internTerm(&t.sums.sites, r.name.Site), t.sums.internTerm(&t.sums.items, r.name.Item)
-	if t.isNameExcluded(r.key.site, siteRole, row.Number) || t.isNameExcluded(r.key.item, itemRole, row.Number) {
+	if r.key.site.class != plainName && t.isNameExcluded(r.key.site, siteRole, row.Number) ||
+		r.key.item.class != plainName && t.isNameExcluded(r.key.item, itemRole, row.Number) {
 		return answerReason, nil
 	}
 	if err := r.checkNames(h, row); err != nil {
@@ -330,8 +337,13 @@ func (t *table) checkRecord(row *sheet.Row, r *record) (skipReason, error) {
 	if r.key.unit, err = t.resolveUnit(r); err != nil {
 		return noReason, err
 	}
-	if err := t.checkBalance(row, r); err != nil {
-		return noReason, err
+	if h.isStockCard {
+		if err := t.checkBalance(row, r); err != nil {
+			return noReason, err
+		}
+	}
+	if r.date[dayFirst]|r.expiry[dayFirst] == 0 && h.indexes[dateRole] < 0 {
+		return noReason, nil
 	}
 	return t.checkRowDates(r)
 }
@@ -346,14 +358,19 @@ func (t *table) countRecord(row *sheet.Row, r *record) error {
 		if t.marks.addEvidence(&r.quantity, r.quantityText, row.Number) {
 			t.markRows = append(t.markRows, t.describeRow(row, nil))
 		}
-		t.dates.addCountedRow(r)
+		if r.date[dayFirst]|r.expiry[dayFirst] != 0 {
+			t.dates.addCountedRow(r)
+		}
 		t.references.addReference(r.reference, r.isReceipt)
 		if r.date[dayFirst] == 0 && t.hasDeliveryRows() {
 			t.log.addUndatedRow(r)
 		}
 		err = t.sums.addQuantity(target, &r.quantity)
 	}
-	return cmp.Or(err, t.sums.checkLimits())
+	if err != nil {
+		return err
+	}
+	return t.sums.checkLimits()
 }
 
 func (t *table) askAboutBlankQuantity(r *record) error {
@@ -365,7 +382,7 @@ func (t *table) askAboutBlankQuantity(r *record) error {
 
 // addFormulas records the formulas that give a row its quantity, or any other cell that is used.
 func (t *table) addFormulas(row *sheet.Row) {
-	for index := 0; row.Delimiter == "" && index < min(len(row.Cells), len(t.header.columns)); index++ {
+	for index := range min(len(row.Cells), len(t.header.columns)) {
 		c, indexes := &t.header.columns[index], &t.formulas.NameIndexes
 		if !row.GetProperties(index).HasFormula || c.role == ignoredRole || c.role == movementRole {
 			continue

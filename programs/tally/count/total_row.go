@@ -86,6 +86,10 @@ func (t *table) classifyTerm(name *term, target role) nameClass {
 func (t *table) isTotalRow(row *sheet.Row, r *record) bool {
 	h, sums := t.header, t.sums
 	site, item := sums.internTerm(&sums.sites, r.name.Site), sums.internTerm(&sums.items, r.name.Item)
+	if site.class == plainName && item.class == plainName && row.Delimiter != "" && r.name.Item != "" &&
+		(h.indexes[siteRole] == 0 || h.indexes[itemRole] == 0 || startsWithNumber(row.Cells[0])) {
+		return false // the usual case: no cell can have a label
+	}
 	isSiteLabel, isItemLabel := t.classifyTerm(site, siteRole) == totalLabel, t.classifyTerm(item, itemRole) == totalLabel
 	label := ""
 	if row.GetProperties(h.indexes[quantityRole]).IsColumnSum {

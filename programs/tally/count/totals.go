@@ -54,15 +54,21 @@ func (t *term) hasSum(quantity *writtenQuantity) bool {
 type termIndex struct {
 	terms    []*term
 	byFolded map[string]*term
-	// bySpelling saves folding the usual spelling of the first terms, and last saves the lookup.
-	bySpelling   map[string]*term
+	// spellings saves folding the usual spellings of the first terms, and last saves the lookup.
+	spellings    []cachedSpelling
+	bySpelling   hashIndex
 	last         *term
 	lastSpelling string
 }
 
+type cachedSpelling struct {
+	text string
+	term *term
+}
+
 //go:noinline
 func newTermIndex() termIndex {
-	return termIndex{byFolded: map[string]*term{}, bySpelling: map[string]*term{}}
+	return termIndex{byFolded: map[string]*term{}, bySpelling: newHashIndex()}
 }
 
 type groupKey struct {
@@ -84,7 +90,8 @@ type group struct {
 type accumulator struct {
 	// groups is in the order of first appearance, until sortGroups.
 	groups              []*group
-	groupsByTerms       map[uint64]*group
+	groupsByTerms       hashIndex
+	spareGroups         []group
 	sites, items, units termIndex
 	all                 term
 	termsSize           int
@@ -92,17 +99,21 @@ type accumulator struct {
 }
 
 func newAccumulator() *accumulator {
-	return &accumulator{groupsByTerms: map[uint64]*group{}, sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
+	return &accumulator{groupsByTerms: newHashIndex(), sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
 }
 
 func (a *accumulator) getGroup(key groupKey) *group {
-	target := a.groupsByTerms[key.packIndexes()]
-	if target == nil {
-		target = &group{groupKey: key}
-		a.groupsByTerms[key.packIndexes()], a.groups = target, append(a.groups, target)
-		key.site.isCounted, key.item.isCounted, a.all.isCounted = true, true, true
-		a.checksum.addGroup(key)
+	if number := a.groupsByTerms.findEntry(key.packIndexes()).number; number != 0 {
+		return a.groups[number-1]
 	}
+	if len(a.spareGroups) == 0 {
+		a.spareGroups = make([]group, 64)
+	}
+	target := &a.spareGroups[0]
+	target.groupKey, a.spareGroups, a.groups = key, a.spareGroups[1:], append(a.groups, target)
+	a.groupsByTerms.addEntry(key.packIndexes(), len(a.groups))
+	key.site.isCounted, key.item.isCounted, a.all.isCounted = true, true, true
+	a.checksum.addGroup(key)
 	return target
 }
 
@@ -130,7 +141,10 @@ func (a *accumulator) internTerm(index *termIndex, spelling string) *term {
 		return index.last
 	}
 	index.lastSpelling = spelling
-	if index.last = index.bySpelling[spelling]; index.last != nil {
+	hash := hashField(spelling)
+	number := index.bySpelling.findEntry(hash).number
+	if number != 0 && index.spellings[number-1].text == spelling {
+		index.last = index.spellings[number-1].term
 		return index.last
 	}
 	spelling = spelling[:min(len(spelling), maxCellSize+1)]
@@ -149,8 +163,9 @@ func (a *accumulator) internTerm(index *termIndex, spelling string) *term {
 		}
 		index.last = a.addTerm(index, string(folded), spelling)
 	}
-	if len(index.bySpelling) < maxCachedSpellingCount {
-		index.bySpelling[strings.Clone(spelling)] = index.last
+	if number == 0 && len(index.spellings) < maxCachedSpellingCount {
+		index.spellings = append(index.spellings, cachedSpelling{strings.Clone(spelling), index.last})
+		index.bySpelling.addEntry(hash, len(index.spellings))
 	}
 	return index.last
 }

@@ -189,7 +189,7 @@ func hasNumberBesideText(row *sheet.Row) bool {
 	hasNumber, hasText := false, false
 	for index := range row.Cells {
 		text := row.GetText(index)
-		if isNumber := startsWithNumber(text) && readQuantity(row, index, text).isNumber(); isNumber {
+		if isNumber := startsWithNumber(text) && new(readQuantity(row, index, text)).isNumber(); isNumber {
 			hasNumber = hasNumber || !row.GetProperties(index).Format.IsDate()
 		} else {
 			hasText = hasText || text != ""

@@ -43,6 +43,8 @@ type Row struct {
 	// Delimiter is empty in a worksheet.
 	Delimiter string
 	IsHidden  bool
+	// IsClean, if set, means that CleanText changes no cell.
+	IsClean bool
 
 	properties   []CellProperties // nil in a CSV file
 	formulaCells []formulaCell
@@ -64,6 +66,8 @@ type CellProperties struct {
 func (r *Row) GetText(index int) string {
 	if index < 0 || index >= len(r.Cells) {
 		return ""
+	} else if r.IsClean {
+		return r.Cells[index]
 	}
 	return CleanText(r.Cells[index])
 }
@@ -79,6 +83,7 @@ func (r *Row) GetProperties(index int) CellProperties {
 // ReplaceText returns a copy of the row in which a cell is plain text.
 func (r *Row) ReplaceText(index int, text string) *Row {
 	replaced := *r
+	replaced.IsClean = false
 	replaced.Cells, replaced.properties = make([]string, max(len(r.Cells), index+1)), make([]CellProperties, len(r.properties))
 	copy(replaced.Cells, r.Cells)
 	copy(replaced.properties, r.properties)

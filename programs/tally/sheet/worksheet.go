@@ -74,7 +74,7 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 	for {
 		element, _, err := r.scanner.readTag()
 		switch {
-		case errors.Is(err, io.EOF):
+		case err != nil && errors.Is(err, io.EOF):
 			return nil, errInvalidXML
 		case err != nil:
 			return nil, err
@@ -111,9 +111,11 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 }
 
 func (r *worksheetReader) readCells(row tag) error {
-	number, err := strconv.Atoi(row.getAttribute("r"))
-	if err != nil {
-		number = r.row.Number + 1
+	number := r.row.Number + 1
+	if text := row.getAttribute("r"); text != "" {
+		if written, err := strconv.Atoi(text); err == nil {
+			number = written
+		}
 	}
 	if number <= r.row.Number {
 		return fmt.Errorf("the workbook is damaged: row %d follows", number)

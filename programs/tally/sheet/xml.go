@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"strconv"
@@ -70,8 +69,38 @@ func (s *xmlScanner) skipThrough(delimiter string) error {
 	return err
 }
 
+// findPlainTag returns the indexes of the "<" and ">" of the first tag. end is 0 unless window has all of it, it is an
+// element's tag, and no entity or apostrophe makes the general code necessary.
+func findPlainTag(window string) (start, end int) {
+	for ; start < len(window) && window[start] != '<'; start++ {
+		if window[start] == '&' {
+			return 0, 0
+		}
+	}
+	if end = start + 1; end >= len(window) || window[end] < 'A' && window[end] != '/' {
+		return 0, 0
+	}
+	for isQuoted := false; end < len(window); end++ {
+		switch character := window[end]; {
+		case character > '>':
+		case character == '"':
+			isQuoted = !isQuoted
+		case character == '\'':
+			return 0, 0
+		case character == '>' && !isQuoted:
+			return start, end
+		}
+	}
+	return 0, 0
+}
+
 // readTag returns the next tag and the text before it, or io.EOF after the last tag.
 func (s *xmlScanner) readTag() (result tag, text string, err error) {
+	if start, end := findPlainTag(s.window); end > 0 {
+		result, text = parseTag(s.window[start+1:end]), s.window[:start]
+		s.window = s.window[end+1:]
+		return result, text, s.archive.chargeXMLSize(end + 1)
+	}
 	for {
 		before, err := s.readThrough("<")
 		if err != nil {
@@ -145,16 +174,26 @@ func parseTag(markup string) (result tag) {
 
 // getAttribute returns the value of the attribute with this name after any prefix, or "".
 func (t tag) getAttribute(name string) string {
-	text, nameStart, nameEnd := t.attributes, 0, 0
+	if t.attributes == "" {
+		return ""
+	}
+	return findAttribute(t.attributes, name)
+}
+
+func findAttribute(text, name string) string {
+	nameStart, nameEnd := 0, 0
 	for index := 0; index < len(text); index++ {
 		switch character := text[index]; {
 		case character == '"' || character == '\'':
-			valueStart := index + 1
-			for index++; index < len(text) && text[index] != character; {
-				index++
+			valueStart, hasEntity := index+1, false
+			for index++; index < len(text) && text[index] != character; index++ {
+				hasEntity = hasEntity || text[index] == '&'
 			}
-			if text[nameStart:nameEnd] == name {
-				return decodeEntities(text[valueStart:index])
+			if nameEnd-nameStart == len(name) && text[nameStart] == name[0] && (len(name) == 1 || text[nameStart:nameEnd] == name) {
+				if hasEntity {
+					return decodeEntities(text[valueStart:index])
+				}
+				return text[valueStart:index]
 			}
 		case character > ' ' && character != '=' && character != ':':
 			if nameEnd != index {
@@ -168,7 +207,11 @@ func (t tag) getAttribute(name string) string {
 
 // getIndex returns an integer attribute, or 0 if it is absent or invalid.
 func (t tag) getIndex(name string) int {
-	index, _ := strconv.Atoi(cmp.Or(t.getAttribute(name), "0"))
+	text := t.getAttribute(name)
+	if text == "" {
+		return 0
+	}
+	index, _ := strconv.Atoi(text)
 	return index
 }
 
@@ -217,7 +260,7 @@ func parseCodePoint(digits string, base int) (rune, bool) {
 // replaceEscapes replaces each prefix, name and suffix for which decode returns a character.
 func replaceEscapes(text, prefix, suffix string, decode func(name string) (rune, bool)) string {
 	const maxEscapeSize = 12
-	if text == "" || !strings.Contains(text, prefix) {
+	if strings.IndexByte(text, prefix[0]) < 0 {
 		return text
 	}
 	var decoded strings.Builder
@@ -248,6 +291,7 @@ func (s *xmlScanner) visitDescendants(parent tag, visit func(tag) error) error {
 			err = visit(child)
 		case err == nil && child.name == parent.name:
 			return nil
+		case err == nil:
 		case errors.Is(err, io.EOF) && parent.name == "":
 			return nil
 		case errors.Is(err, io.EOF):
@@ -271,7 +315,7 @@ func (s *xmlScanner) readText(element tag) (string, error) {
 		return "", nil
 	}
 	end, text, err := s.readTag()
-	if errors.Is(err, io.EOF) || err == nil && (!end.isEnd || end.name != element.name) {
+	if err != nil && errors.Is(err, io.EOF) || err == nil && (!end.isEnd || end.name != element.name) {
 		return "", errInvalidXML
 	}
 	return text, err
