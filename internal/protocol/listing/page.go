@@ -65,14 +65,14 @@ func (p *page) advance() {
 	}
 }
 
-// truncateShards closes a full page. It discards the shards after the first one that is still being read.
+// truncateShards closes a full page. It discards shards from its end until the rest fits, but keeps the first one that is still being read.
+// A source may send its entries long before a majority has answered, so few shards need have been read by then.
 func (p *page) truncateShards() {
 	p.isClosed = true
-	if index := slices.IndexFunc(p.shards, func(s *shard) bool { return s.isReading }); index >= 0 {
-		for _, s := range p.shards[index+1:] {
-			s.discard()
-		}
-		p.shards = p.shards[:index+1]
+	firstIndex := slices.IndexFunc(p.shards, func(s *shard) bool { return s.isReading })
+	for firstIndex >= 0 && len(p.shards) > firstIndex+1 && p.size >= p.maxSize {
+		p.shards[len(p.shards)-1].discard()
+		p.shards = p.shards[:len(p.shards)-1]
 	}
 }
 
