@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/event"
@@ -16,8 +17,12 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// anyDay, in a filter, matches every date.
-const anyDay = "####-##-##"
+const (
+	// anyDay, in a filter, matches every date.
+	anyDay = "####-##-##"
+	// maxUnsummarizedDays is the number of large days whose listing costs about as much as one that only finds the summaries.
+	maxUnsummarizedDays = 3
+)
 
 // scope is what a load must have in full. It has every other day in full too, or else that day's summary.
 type scope struct {
@@ -54,10 +59,14 @@ type loader struct {
 	slot                    chan struct{}
 	startCount, waiterCount atomic.Int64
 
+	// expectsSummaries means that the last load has listed more than maxUnsummarizedDays days that should have one.
+	expectsSummaries atomic.Bool
+
 	// The holder of slot owns these.
 	results map[scope]loadResult
-	// summarizedDays is nil before the first load.
+	// summarizedDays is nil if the next load must find them first.
 	summarizedDays []string
+	loadTime       time.Time
 	// knownSettlements holds the IDs of the finish and retire events that an earlier listing has found.
 	knownSettlements sync.Map
 }
@@ -109,6 +118,11 @@ func (s *Service) loadWhole(ctx context.Context, requested scope) (*snapshot, er
 
 // readScope lists all that is not summarized. It repeats that with fewer exclusions if the listing shows a summary to be outdated.
 func (s *Service) readScope(ctx context.Context, requested scope) (*snapshot, error) {
+	now := s.getTimeInKnownZone().Round(0)
+	if s.loader.expectsSummaries.Swap(false) || now.Sub(s.loader.loadTime) > maxUnsummarizedDays*24*time.Hour {
+		s.loader.summarizedDays = nil
+	}
+	s.loader.loadTime = now
 	excluded := slices.DeleteFunc(slices.Clone(s.loader.summarizedDays), requested.needsDay)
 	if s.loader.summarizedDays == nil && requested.day != client.NoDay {
 		excluded = []string{anyDay} // the first listing only finds the summaries

@@ -198,6 +198,9 @@ func (s *Service) encodeSummaries(loaded *snapshot) map[string][]byte {
 			}
 		}
 	}
+	if len(values) > maxUnsummarizedDays {
+		s.loader.expectsSummaries.Store(true)
+	}
 	return values
 }
 
