@@ -24,10 +24,12 @@ type storedMesh struct {
 		Output string
 	}
 	Sums []*client.Sum
+	// SettledSums are those after it had summed every day, the latest first. Each of Sums is from before any other.
+	SettledSums []*client.Sum
 }
 
-func readMeshes(t *testing.T) (meshes []storedMesh) {
-	file, err := os.Open("testdata/meshes-83571f4.jsonl.gz")
+func readMeshes(t *testing.T, name string) (meshes []storedMesh) {
+	file, err := os.Open("testdata/" + name + "-83571f4.jsonl.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +47,8 @@ func readMeshes(t *testing.T) (meshes []storedMesh) {
 
 func (m *storedMesh) listJobs() (jobs []*Job) {
 	for _, stored := range m.Jobs {
-		if stored.Job.Output = []byte(stored.Output); IsSource(stored.ID, stored.Program) {
+		stored.Job.Output = []byte(stored.Output)
+		if IsSource(stored.ID, stored.Program) || stored.Program != recordProgram && resolver.GetDay(stored.ID) != "" { // as a listing selects them
 			jobs = append(jobs, &stored.Job)
 		}
 	}
@@ -61,7 +64,7 @@ func resolveJobs(jobs []*Job) *resolver.Resolution {
 			records.AddPendingEvent(job.ID)
 		}
 	}
-	for _, event := range Convert(jobs) {
+	for _, event := range Convert(slices.DeleteFunc(slices.Clone(jobs), func(job *Job) bool { return !IsSource(job.ID, job.Program) })) {
 		records.AddEvent(event.ID, event)
 	}
 	return records.Resolve("")
@@ -80,7 +83,7 @@ func describeSum(sum *client.Sum) string {
 }
 
 func TestConversionKeepsEachSumAndQuestion(t *testing.T) {
-	for _, mesh := range readMeshes(t) {
+	for _, mesh := range readMeshes(t, "meshes") {
 		resolution := resolveJobs(mesh.listJobs())
 		for _, expected := range mesh.Sums {
 			actual, err := resolution.SumDay(expected.Day, resolver.Conditions{})
@@ -94,7 +97,7 @@ func TestConversionKeepsEachSumAndQuestion(t *testing.T) {
 
 func TestConversionIgnoresTheOrderOfJobs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, mesh := range readMeshes(t) {
+	for _, mesh := range readMeshes(t, "meshes") {
 		jobs := mesh.listJobs()
 		shuffled := slices.Clone(jobs)
 		random.Shuffle(len(jobs), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
