@@ -9,7 +9,6 @@ import (
 
 	"cepheid.example/ceres/internal/outbox"
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // checkBudgetCountsDirectory returns an error unless a file in directoryName can use up a node's budget.
@@ -39,5 +38,5 @@ func TestDiskBudgetCountsTheOutbox(t *testing.T) {
 
 func TestDiskBudgetCountsDamagedStores(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, checkBudgetCountsDirectory(t, "damaged-20270101T000000Z"))
+	requireNoError(t, checkBudgetCountsDirectory(t, "damaged-20270101T000000Z"))
 }

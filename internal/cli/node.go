@@ -32,7 +32,7 @@ type nodeCommand struct {
 	API             string        `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
 	Web             string        `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
 	Workers         uint16        `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once, at most one per usable core. With 0 the device only stores and submits."`
-	DiskBudget      uint32        `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, with the outbox but without damaged stores. The default is the whole disk."`
+	DiskBudget      uint32        `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, with the outbox and any damaged stores. The default is the whole disk."`
 	Moved           bool          `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
 	CompileCacheDir string        `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
 	LogLevel        slog.Level    `env:"CERES_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +46,13 @@ type diskMonitor struct {
 	unwrittenSize int64
 	// executionCount is the number of executions that may be writing an output.
 	executionCount int64
+	// damagedSizes has the size of each damaged replica by name, as of measuredAt.
+	damagedSizes map[string]damagedSize
+}
+
+type damagedSize struct {
+	size    int64
+	isFinal bool
 }
 
 // getFreeSize measures only when asked, so an idle device makes no system call.
@@ -205,8 +214,7 @@ func (m *diskMonitor) refresh() {
 	}
 	if m.budget > 0 {
 		m.reserve = min(m.reserve, m.budget/4)
-		usedSize := m.blobs.GetTotalSize()
-		// A damaged store does not count, because its replacement would then have no space to rejoin.
+		usedSize := m.blobs.GetTotalSize() + m.sumDamagedSizes()
 		for _, name := range []string{datadir.StoreName, datadir.CompiledName, OutboxPath} {
 			usedSize += sumFileSizes(m.directory.GetPath(name))
 		}
@@ -215,6 +223,24 @@ func (m *diskMonitor) refresh() {
 	if m.freeSize <= m.getLowMargin() {
 		m.onPressure()
 	}
+}
+
+// sumDamagedSizes stops walking a damaged replica once two walks agree, because it may have many blobs and does not change.
+func (m *diskMonitor) sumDamagedSizes() (totalSize int64) {
+	entries, _ := os.ReadDir(m.directory.Path)
+	sizes := make(map[string]damagedSize)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, datadir.DamagedPrefix) {
+			known := m.damagedSizes[name]
+			if !known.isFinal {
+				size := sumFileSizes(m.directory.GetPath(name))
+				known = damagedSize{size, size > 0 && size == known.size}
+			}
+			sizes[name], totalSize = known, totalSize+known.size
+		}
+	}
+	m.damagedSizes = sizes
+	return totalSize
 }
 
 func sumFileSizes(directory string) (totalSize int64) {
