@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +34,7 @@ func TestSpotChecksFindAFaultyWorker(t *testing.T) {
 	t.Parallel()
 	cluster, healthy, faulty := startClusterWithFaultyWorker(t, 4)
 	program, device := loadBehaviors(t), faulty.GetDeviceID()
-	const maxJobCount = 2500 // A 1% sample misses all with a probability of 10⁻¹¹.
+	const maxJobCount = 2500
 	var wrongIDs []string
 	for index := 0; !hasProblem(t, faulty, "faulty_worker"); index++ {
 		if job, isCorrect := runCopyJob(t, faulty, program, fmt.Sprint("early/", index)); !isCorrect {
@@ -140,5 +142,30 @@ func TestVerificationIsPartOfTheJobAndNeedsTwoWorkers(t *testing.T) {
 	waitUntil(t, "the queued job commits with a verifier", func() bool {
 		job, err := nodeClient.GetJob(t.Context(), "queued", 0)
 		return err == nil && job.Outcome != nil && job.Outcome.Verifier != ""
+	})
+}
+
+func TestFaultyWorkerStaysListedUnderANewID(t *testing.T) {
+	t.Parallel()
+	cluster, healthy, faulty := startClusterWithFaultyWorker(t, 4)
+	program, oldID, jobCount := loadBehaviors(t), faulty.GetDeviceID(), 0
+	waitUntil(t, "a verification finds the worker", func() bool {
+		jobCount++
+		submission := client.Submission{ID: fmt.Sprint(jobCount), Program: program, Input: []byte(copySelector + "text"), Parameters: client.Parameters{NeedsVerification: true}}
+		_, err := faulty.GetEndpoint().Client.Run(t.Context(), submission)
+		requireNoError(t, err)
+		return hasProblem(t, faulty, "faulty_worker")
+	})
+	faulty.Kill()
+	requireNoError(t, os.RemoveAll(filepath.Join(faulty.DataDirectory, "replica")))
+	requireNoError(t, cluster.StartNode(t.Context(), faulty))
+	requireNoError(t, healthy[0].WaitForStatus(t.Context(), conditionTimeout, func(status *client.Status) bool { return len(status.FaultyWorkers) == 2 }))
+	waitUntil(t, "the device knows", func() bool { return hasProblem(t, faulty, "faulty_worker") })
+	for _, id := range []string{oldID, user{t: t, dataDirectory: faulty.DataDirectory}.getStatus().DeviceID} {
+		runOnNode(t, healthy[0], "", 0, []string{"reinstate", id}, "Reinstated")
+	}
+	waitUntil(t, "the device forgets its verdict", func() bool {
+		_, err := os.Stat(filepath.Join(faulty.DataDirectory, "faulty"))
+		return err != nil
 	})
 }

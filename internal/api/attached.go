@@ -16,7 +16,7 @@ var memberPaths = []string{"/v1/policy", "/v1/policy/commands", "/v1/recovery", 
 
 var problemNoWorkers = client.Problem{
 	Code: "no_workers", Severity: client.SeverityError,
-	Cause: "no member has a worker, so jobs are saved but never run", Remedy: "start a member with --workers 1 or more",
+	Cause: "no member has a worker, so saved jobs may never run; attached devices take them only where they can", Remedy: "start a member with --workers 1 or more",
 }
 
 // restrictToMembers makes an attached device refuse memberPaths before their handlers judge a view that it lacks.

@@ -25,7 +25,7 @@ const (
 	renewalTokenName = "renewal"
 )
 
-// attachment takes the place of the core, the store and the sandbox in the driver of an attached device.
+// attachment takes the place of the core and the store in the driver of an attached device.
 // The blobs, the disk budget and the transport are those of any driver.
 type attachment struct {
 	*driver
@@ -37,6 +37,10 @@ type attachment struct {
 	search                  *discovery.Service
 	proxyDevice             model.DeviceID
 	renewalToken            string
+	// measuredOffer is nil without workers. runCount counts the calls of runForMember.
+	measuredOffer atomic.Pointer[model.WorkerOffer]
+	ownJobSlots   chan struct{}
+	runCount      atomic.Int64
 	// catalog is the latest that UpdateCatalog has returned.
 	catalog          atomic.Pointer[model.Catalog]
 	hasLeft, isGuest atomic.Bool
@@ -87,10 +91,13 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 	a.client = proxy.NewClient(proxy.Config{
 		Link: d.sendProxyFrame, ListContacts: a.listAddresses, OnPong: a.applyPong, OnSearch: a.setSearching,
 		MakePing: func() wire.ProxyPing {
-			return wire.ProxyPing{Site: n.config.hashSite(), PolicyDigest: a.policyDigest.Load(), AnswersQueries: n.answersQueries.Load()}
+			return wire.ProxyPing{Site: n.config.hashSite(), PolicyDigest: a.policyDigest.Load(), AnswersQueries: n.answersQueries.Load(), Worker: a.getOffer()}
 		},
 	})
-	d.startProxyServer(a.client.Caller, queryAnswerer{d})
+	if err := a.startWorker(); err != nil {
+		return err
+	}
+	d.startProxyServer(a.client.Caller, attachedService{a})
 	d.goroutines.Go(func() {
 		a.client.Run(d.context)
 		a.setSearching(false)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cepheid.example/ceres/internal/node/proxy"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
@@ -132,17 +133,21 @@ func (d *driver) queryPeers(ctx context.Context, peers []*model.Peer, text strin
 	return objections
 }
 
-// queryAnswerer is all that an attached device serves.
-type queryAnswerer struct{ *driver }
+// attachedService is all that an attached device serves: queries and runs.
+type attachedService struct{ *attachment }
 
-func (queryAnswerer) HandlePing(context.Context, *model.Peer, *wire.ProxyPing) *wire.ProxyPong {
+func (attachedService) HandlePing(context.Context, *model.Peer, *wire.ProxyPing) *wire.ProxyPong {
 	return nil
 }
 
-func (a queryAnswerer) HandleRequest(_ context.Context, _ *model.Peer, encoded []byte) []byte {
+func (s attachedService) HandleRequest(ctx context.Context, from *model.Peer, encoded []byte) []byte {
 	response := &wire.ProxyResponse{}
-	if request, err := wire.ProxyRequestFormat.Decode(encoded); err == nil && request.Operation == wire.ProxyQueryAttached {
-		response.QueryResult = &model.QueryResult{Objections: map[model.DeviceID]bool{a.device.ID: a.node.objectsTo(request.Query.Text)}}
+	switch request, err := wire.ProxyRequestFormat.Decode(encoded); {
+	case err != nil:
+	case request.Operation == wire.ProxyRun:
+		return proxy.EncodeRun(s.runForMember(ctx, from, &request.Job))
+	case request.Operation == wire.ProxyQueryAttached:
+		response.QueryResult = &model.QueryResult{Objections: map[model.DeviceID]bool{s.device.ID: s.node.objectsTo(request.Query.Text)}}
 	}
 	return wire.ProxyResponseFormat.Append(nil, response)
 }

@@ -138,6 +138,11 @@ var errIncompleteResponse = errors.New("the response of the member that this dev
 // requestAnswer makes a submission or a read. The caller has pinned the job's blobs, which the proxy fetches from this device.
 func (a *attachment) requestAnswer(ctx context.Context, operation wire.ProxyOperation, job *model.Job, wait time.Duration) (model.Answer, error) {
 	request := wire.ProxyRequest{Operation: operation, Job: *job}
+	if operation == wire.ProxySubmit {
+		var release func()
+		request.Worker, release = a.claimOwnRun(ctx, job)
+		defer release()
+	}
 	if operation == wire.ProxySubmit && a.isGuest.Load() {
 		var err error
 		if request.Proofs, err = a.provePossession(a.device.ID, listInputBlobs(job)); err != nil {

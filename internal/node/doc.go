@@ -5,7 +5,8 @@
 //
 // docs/storage.md has the layout for operators. LOCK is the process lock. peers holds up to 16 member
 // addresses and a checksum, and is rewritten from the view. paused is empty. abandoned holds the
-// device's ID once it has learned that a recovery abandoned it. A file in superseded/ holds an outcome
+// device's ID once it has learned that a recovery abandoned it. faulty holds its entry among the
+// faulty workers, and renewal the token that keeps an attached device admitted. A file in superseded/ holds an outcome
 // with its output, or the input of a job that was only saved.
 //
 // The versions of the stored formats, and where each is recorded:

@@ -29,6 +29,8 @@ const renewalSecretSpacing = 200 * time.Millisecond
 type GuestPolicy interface {
 	// CheckSubmission judges a job whose Origin.Device is the guest. readInput returns its input.
 	CheckSubmission(ctx context.Context, job *model.Job, readInput func() ([]byte, error)) error
+	// MayRun reports whether the guest may compute the outcome of such a job itself.
+	MayRun(job *model.Job) bool
 	// MayRead and MayList judge the jobs of other devices.
 	MayRead(id string) bool
 	MayList(job *model.ListedJob) bool
@@ -48,7 +50,12 @@ func (s proxyService) runGuestOperation(ctx context.Context, from *model.Peer, r
 	policy, job, wait := *stored, &request.Job, time.Duration(request.WaitMillis)*time.Millisecond
 	switch request.Operation {
 	case wire.ProxySubmit:
-		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, job, wait, func() error { return s.checkGuestJob(ctx, policy, request) }))
+		if !policy.MayRun(job) {
+			request.Worker = model.WorkerOffer{}
+		}
+		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, request, func(inputs []model.BlobRef) error {
+			return s.checkGuestJob(ctx, policy, request, inputs)
+		}))
 		return err
 	case wire.ProxyRead, wire.ProxyFetchOutput:
 		answer, err := s.node.Get(ctx, job.ID, wait)
@@ -98,14 +105,14 @@ func filterGuestChange(ctx context.Context, policy GuestPolicy, guest model.Devi
 	return filtered, err
 }
 
-// checkGuestJob follows the copying of the job's blobs. This member may have had one before, as the input of another crew's job.
+// checkGuestJob follows the copying of inputs. This member may have had one before, as the input of another crew's job.
 // The guest must prove that it has each, because its program could otherwise copy any input whose digest a read has shown.
-func (s proxyService) checkGuestJob(ctx context.Context, policy GuestPolicy, request *wire.ProxyRequest) error {
+func (s proxyService) checkGuestJob(ctx context.Context, policy GuestPolicy, request *wire.ProxyRequest, inputs []model.BlobRef) error {
 	job := &request.Job
-	expected, err := s.provePossession(job.Origin.Device, listInputBlobs(job))
+	expected, err := s.provePossession(job.Origin.Device, inputs)
 	if err != nil {
 		return err
-	} else if !slices.Equal(request.Proofs, expected) {
+	} else if !slices.Equal(request.Proofs[:min(len(request.Proofs), len(expected))], expected) {
 		// The device may not know yet that its invite has been replaced. Its search for another proxy tells it.
 		return fmt.Errorf("%w: the device has not proven that it has the job's inputs", proxy.ErrUnfit)
 	}

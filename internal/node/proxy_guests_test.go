@@ -19,6 +19,8 @@ func (openGuestPolicy) CheckSubmission(context.Context, *model.Job, func() ([]by
 	return nil
 }
 
+func (openGuestPolicy) MayRun(*model.Job) bool { return true }
+
 func (openGuestPolicy) MayRead(id string) bool { return id != "hidden" }
 
 func TestProxyGivesAGuestNoBlobForItsDigest(t *testing.T) {

@@ -53,6 +53,9 @@ func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wi
 	view := s.view.Load()
 	pong := proxy.MakePong(&status, view, s.device.ID, s.disk.getFreeSize() > 0, from, ping)
 	pong.IsGuest = s.transport.IsGuest(from.Device)
+	if offer := proxy.SelectOffer(ping, pong); ping.Worker.Speed != 0 {
+		s.loop.post(func() { s.core.OfferWorker(from, offer) })
+	}
 	if pong.Policy != nil {
 		pong.RenewalToken = s.renewCertificate(view, from)
 	}
@@ -102,7 +105,7 @@ func (s proxyService) runOperation(ctx context.Context, from *model.Peer, reques
 	n, wait := s.node, time.Duration(request.WaitMillis)*time.Millisecond
 	switch request.Operation {
 	case wire.ProxySubmit:
-		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, &request.Job, wait, func() error { return nil }))
+		response.Answer, err = takeAddress(s.submitForDevice(ctx, from, request, func([]model.BlobRef) error { return nil }))
 	case wire.ProxyRead:
 		response.Answer, err = takeAddress(n.Get(ctx, request.Job.ID, wait))
 	case wire.ProxyDescribe:
@@ -128,16 +131,17 @@ func (s proxyService) runOperation(ctx context.Context, from *model.Peer, reques
 		view := s.view.Load()
 		response.View = &wire.ProxyView{Epoch: view.Epoch, GroupSize: uint32(view.GroupSize), Members: view.Members, Missing: view.Missing, Policy: view.Policy}
 		response.View.Policy.RenewalSecret = ""
-	case wire.ProxyOperationCount:
+	case wire.ProxyRun, wire.ProxyOperationCount:
 	}
 	return err
 }
 
 func takeAddress[Result any](result Result, err error) (*Result, error) { return &result, err }
 
-// submitForDevice first copies the job's blobs, so that no receipt depends on the attached device. checkBlobs then runs.
-func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job *model.Job, wait time.Duration, checkBlobs func() error) (model.Answer, error) {
-	receivedAt := time.Now()
+// submitForDevice first copies the job's blobs, so that no receipt depends on the attached device. It leaves a large input
+// there while the device runs the job itself. checkInputs follows each copying, with the inputs that this member then has.
+func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, request *wire.ProxyRequest, checkInputs func([]model.BlobRef) error) (model.Answer, error) {
+	job, receivedAt, wait := &request.Job, time.Now(), time.Duration(request.WaitMillis)*time.Millisecond
 	parameters := job.Spec.Parameters.Decode()
 	switch input := job.Spec.Input; {
 	case parameters.Validate() != nil || parameters.Encode() != job.Spec.Parameters || job.Spec.ComputePayloadSize() > model.MaxPayloadSize:
@@ -145,28 +149,43 @@ func (s proxyService) submitForDevice(ctx context.Context, from *model.Peer, job
 	case input.IsInline() && model.MakeBlobRef(job.Input) != input || !input.IsInline() && job.Input != nil:
 		return model.Answer{}, fmt.Errorf("the job's %d bytes of input differ from its reference %s", len(job.Input), input.Digest)
 	}
-	refs := append(listInputBlobs(job), job.Spec.Program)
-	for _, ref := range refs {
+	for _, ref := range job.ListBlobs() {
 		defer s.blobs.Pin(ref)()
 	}
-	if missing := slices.DeleteFunc(refs, s.blobs.Has); len(missing) > 0 {
-		if err := s.fetchFromDevice(ctx, from, missing); err != nil {
+	s.node.counters.submissions.Add(1)
+	if request.Worker.Workers > 0 && !job.Spec.Input.IsInline() && !s.blobs.Has(job.Spec.Input) {
+		if err := s.copyPayload(ctx, from, job, parameters.SharedInputs, checkInputs); err != nil {
 			return model.Answer{}, err
 		}
+		answer, err := s.requestAnswer(ctx, 0, func(done func(model.Answer)) func() {
+			return s.core.SubmitToOrigin(job, from, request.Worker, wait, done)
+		})
+		if err != nil || answer.Cause != model.CausePayloadLost {
+			return answer, err
+		}
 	}
-	if err := checkBlobs(); err != nil {
+	if err := s.copyPayload(ctx, from, job, listInputBlobs(job), checkInputs); err != nil {
 		return model.Answer{}, err
 	}
-	for _, ref := range parameters.SharedInputs {
+	return s.submitJob(ctx, job, wait, receivedAt)
+}
+
+// copyPayload copies inputs and the program of job, which it also compiles.
+func (s proxyService) copyPayload(ctx context.Context, from *model.Peer, job *model.Job, inputs []model.BlobRef, checkInputs func([]model.BlobRef) error) error {
+	if err := s.fetchMissingBlobs(ctx, from, append(slices.Clip(inputs), job.Spec.Program)); err != nil {
+		return err
+	}
+	if err := checkInputs(inputs); err != nil {
+		return err
+	}
+	for _, ref := range job.Spec.Parameters.Decode().SharedInputs {
 		s.blobs.MarkReusable(ref)
 	}
-	if _, err := s.findProgram(ctx, job.Spec.Program.Digest); errors.Is(err, ErrUnknownProgram) {
-		return model.Answer{}, fmt.Errorf("%w: %s does not compile", ErrInvalidModule, job.Spec.Program.Digest)
-	} else if err != nil {
-		return model.Answer{}, err
+	_, err := s.findProgram(ctx, job.Spec.Program.Digest)
+	if errors.Is(err, ErrUnknownProgram) {
+		return fmt.Errorf("%w: %s does not compile", ErrInvalidModule, job.Spec.Program.Digest)
 	}
-	s.node.counters.submissions.Add(1)
-	return s.submitJob(ctx, job, wait, receivedAt)
+	return err
 }
 
 // listInputBlobs returns the shared inputs of job, and then its input unless that is inline.
@@ -178,14 +197,17 @@ func listInputBlobs(job *model.Job) []model.BlobRef {
 	return refs
 }
 
-func (s proxyService) fetchFromDevice(ctx context.Context, from *model.Peer, refs []model.BlobRef) error {
-	// fetchBlobs may use the reserve, which a new job must leave to those under way.
-	if !allowsDiskReserve(ctx) && s.disk.getFreeSize() <= 0 {
-		return fmt.Errorf("%w in %s", ErrDiskFull, s.node.directory.Path)
+// fetchMissingBlobs serves both ends of a call.
+func (d *driver) fetchMissingBlobs(ctx context.Context, from *model.Peer, refs []model.BlobRef) error {
+	switch refs = slices.DeleteFunc(slices.Clone(refs), d.blobs.Has); {
+	case len(refs) == 0:
+		return nil
+	case !allowsDiskReserve(ctx) && d.disk.getFreeSize() <= 0: // fetchBlobs may use the reserve, which a new job must leave to those under way.
+		return fmt.Errorf("%w in %s", ErrDiskFull, d.node.directory.Path)
 	}
 	results := make(chan error, 1)
-	defer s.fetchBlobs(refs, []model.Peer{*from}, blob.Foreground, func(err error) { results <- err })()
-	fetchErr, err := waitForResult(ctx, s.driver, results)
+	defer d.fetchBlobs(refs, []model.Peer{*from}, blob.Foreground, func(err error) { results <- err })()
+	fetchErr, err := waitForResult(ctx, d, results)
 	return convertDiskError(cmp.Or(err, fetchErr))
 }
 

@@ -218,6 +218,9 @@ func (n *Node) SetAcceptingJobs(isAccepting bool) error {
 	n.isRejectingJobs.Store(!isAccepting)
 	err := n.storePause(!isAccepting)
 	d := n.driver.Load()
+	if d.attachment != nil {
+		d.attachment.client.AnnounceChange()
+	}
 	// An error means that the driver has stopped. Its successor reads isRejectingJobs.
 	_, _ = call(context.Background(), d, func(done func(struct{})) {
 		if !isAccepting {

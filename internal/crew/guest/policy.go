@@ -78,6 +78,11 @@ func convertResult(isAllowed bool, err error, format string, arguments ...any) e
 	return nil
 }
 
+// MayRun excludes the jobs whose outputs other devices rely on. A sum takes a sheet for a copy of any other with its input's digest.
+func (*Policy) MayRun(job *model.Job) bool {
+	return sheet.CheckJobID(job.ID) == nil && !sheet.IsResolverInput(job.ID, job.Spec.Program.Digest.String())
+}
+
 // MayRead allows any job whose ID the guest knows, except the stored file of a sheet.
 func (*Policy) MayRead(id string) bool { return !template.IsStoredSheet(id) }
 

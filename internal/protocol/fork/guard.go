@@ -204,7 +204,7 @@ func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *wire.
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
-		CommandGeneration: policy.CommandGeneration, FeatureLevel: policy.GetFeatureLevel(),
+		CommandGeneration: policy.CommandGeneration, FeatureLevel: policy.GetFeatureLevel(), FaultyWorkers: listLatestVerdicts(policy),
 	}
 	if other := f.findOtherHistory(received); other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)

@@ -197,6 +197,7 @@ func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Po
 	}
 	merged.Forks = slices.Clone(policy.Forks)
 	if !isRecorded {
+		f.adoptVerdicts(&merged, other)
 		record := model.ForkRecord{ID: other.forkID, Epoch: f.env.View.Epoch + 1}
 		merged.Forks = append(merged.Forks[max(0, len(merged.Forks)+1-model.MaxForkRecords):], record)
 	}

@@ -91,6 +91,9 @@ type Host interface {
 	// any job but the first. At most Member.Workers calls are in progress. Calling
 	// cancel may make the remaining jobs fail early.
 	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) (cancel func())
+	// ExecuteAttached is Execute for one job on an attached device, which fetches any missing blob from this one.
+	// It fails within seconds if that device is busy or silent. It occupies no worker here.
+	ExecuteAttached(worker *model.Peer, job *model.Job, done func(*model.Outcome, error)) (cancel func())
 	// Rerun is Execute for one job that runs without a lease. It stores a blob output only if that is keptOutput.
 	Rerun(job *model.Job, purpose model.RerunPurpose, keptOutput model.BlobRef, done func(*model.Outcome, error)) (cancel func())
 

@@ -8,3 +8,6 @@ func (p *Policy) HasUsableWorker(members []*Member) bool {
 		return member.Workers > 0 && !member.IsAbsent() && !p.IsFaultyWorker(member.Device)
 	})
 }
+
+// WorkerOffer has the fields of a Member with which an attached device runs jobs. The zero value offers none.
+type WorkerOffer struct{ Workers, Speed, Platform uint32 }

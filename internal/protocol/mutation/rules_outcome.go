@@ -10,6 +10,8 @@ var (
 	VerdictNeedsSamePlatform     = defineRule("O5-verdict-needs-same-platform")
 	VerdictIgnoresTimeLimits     = defineRule("O5-verdict-ignores-time-limits")
 	FaultyWorkerRunsNothing      = defineRule("O5-faulty-worker-runs-nothing")
+	AttachedWorkerIsFast         = defineRule("O8-attached-worker-is-fast")
+	OriginRunsOnlyNewJob         = defineRule("O8-origin-runs-only-new-job")
 	CommitAwaitsVerification     = defineRule("O6-commit-awaits-verification")
 	VerificationNeedsEqualResult = defineRule("O6-verification-needs-equal-result")
 )

@@ -90,6 +90,8 @@ func (t *task) findStateViolation() string {
 		return "a waiting slot needs a proposal or a position in a lease window"
 	case !isProposing && t.saving.isPending():
 		return "a pending save needs a proposal"
+	case t.loan != nil && (!isProposing || t.slot.state != slotNone || t.saving.isPending()):
+		return "a lent job has a proposal, no slot and no pending save"
 	case t.role == roleRemoteWorker && len(t.dispatchers) == 0:
 		return "a remote worker has an origin"
 	}

@@ -40,15 +40,17 @@ type admission struct {
 
 // admitJob chooses a worker for a new job, or returns why the job must be refused. Other
 // devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
-func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoice, model.RefusalReason) {
+func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration, runsOnOrigin bool) (choice workerChoice, reason model.RefusalReason) {
 	if !s.hasTaskCapacity() {
 		return workerChoice{}, model.RefusalMemoryLimit
 	}
-	choice, reason := s.findWorkerForNewJob(job, deadline)
+	if !runsOnOrigin {
+		choice, reason = s.findWorkerForNewJob(job, deadline)
+	}
 	switch {
 	case reason != model.RefusalNone:
 		s.executor.recordOverload()
-	case !s.canSaveInTime(job, choice):
+	case !runsOnOrigin && !s.canSaveInTime(job, choice):
 		reason = model.RefusalUploadBacklog
 	case s.concurrency.isAtLimit(s.concurrency.jobCount) && !s.env.BypassesLoadLimits:
 		reason = model.RefusalConcurrencyLimit
@@ -146,7 +148,8 @@ func (t *task) refuseLateJob() {
 // OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
 // the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
 func (t *task) OnCongestion() bool {
-	return t.isNew() && !t.bypassesLoadLimits && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner(model.RefusalRateLimit)
+	return t.isNew() && !t.bypassesLoadLimits && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning &&
+		(t.loan == nil || t.loan.cancel == nil) && t.refuseOwner(model.RefusalRateLimit)
 }
 
 // isNew reports whether the task's client still waits, and no earlier proposal can have written the job.

@@ -28,7 +28,7 @@ func TestMarkedShortJobJoinsAQueueOfLongJobs(t *testing.T) {
 	job := &model.Job{ID: "short", Spec: model.Spec{Program: model.MakeBlobRef([]byte("short"))}}
 	s.scheduler.recordRunTime(job, time.Millisecond)
 	for _, expected := range []model.RefusalReason{model.RefusalQueueWait, model.RefusalNone} {
-		if _, reason := s.scheduler.admitJob(job, s.now+time.Minute); reason != expected {
+		if _, reason := s.scheduler.admitJob(job, s.now+time.Minute, false); reason != expected {
 			t.Errorf("the reason is %v with BypassesLoadLimits=%t; expected %v", reason, s.scheduler.env.BypassesLoadLimits, expected)
 		}
 		s.scheduler.env.BypassesLoadLimits = true

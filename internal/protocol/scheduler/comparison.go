@@ -43,14 +43,14 @@ type comparison struct {
 	purpose   model.RerunPurpose
 	minSpeed  uint32 // of each rerunTarget
 	isUrgent  bool   // as in wire.RerunRequest
-	votes     []vote // this device's first
+	votes     []vote // that of the checked run first
 	rerun     *rerun
 	// done receives the device that agrees, or nil.
 	done func(agreeing *model.DeviceID)
 }
 
-func (s *Scheduler) makeOwnVotes(result wire.RunResult) []vote {
-	return []vote{{s.env.Self.Device, s.env.Self.Platform, result}}
+func makeVote(worker *model.Member, result wire.RunResult) vote {
+	return vote{worker.Device, worker.Platform, result}
 }
 
 // isTied reports whether one further vote can decide between this device and the only other voter.
@@ -69,11 +69,11 @@ func (c *comparison) startRerun(target rerunTarget) {
 }
 
 func (c *comparison) addVote(worker *model.Member, result wire.RunResult) {
-	own, added := c.votes[0], vote{worker.Device, worker.Platform, result}
+	own, added := c.votes[0], makeVote(worker, result)
 	c.votes = append(c.votes, added)
 	for _, v := range c.votes {
 		if v.isRefuted(c.votes) {
-			c.scheduler.reportFaultyWorker(v.device, c.job.ID)
+			c.scheduler.ReportFaultyWorker(v.device, c.job.ID)
 		}
 	}
 	if own.agreesWith(added) || mutation.IsRemoved(mutation.VerificationNeedsEqualResult) && c.purpose == model.RerunVerification {

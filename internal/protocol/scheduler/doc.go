@@ -28,6 +28,8 @@
 // starved runs, failures.go classifies failed runs, and takeover.go starts at step 7 when a lease has lapsed.
 // pause.go starts a pausing device's saved jobs, and announces the pause.
 //
+// In place of step 9, loan.go runs a job on one of the attached devices of attached_workers.go (O8).
+//
 // Runs without a lease are reruns, which rerun.go requests and rerun_worker.go serves:
 //
 //	spot_check.go, verification.go   repeat a run after or before its commit, through comparison.go (O4, O6)
@@ -62,7 +64,7 @@
 //   - It has a proposal exactly while proposing, and a dispatch exactly while dispatched.
 //   - A slot is queued only while proposing. It is reserved only then, or while the task waits for its window.
 //   - A save is postponed or deferred only while proposing. A deferred task with a slot is queued for the next permit.
-//   - A remoteWorker has an origin.
+//   - A remoteWorker has an origin. A lent job has a proposal, no slot and no pending save.
 //   - The totals of permits, slots, backlog and windows equal the sums over the tasks and reruns.
 //
 // A task's run starts only under a lease (J1). Only a job that is neither saved nor started is dropped.

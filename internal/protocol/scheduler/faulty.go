@@ -28,7 +28,8 @@ func (q *verdictQueue) contains(device model.DeviceID) bool {
 	return slices.ContainsFunc(q.workers, func(worker model.FaultyWorker) bool { return worker.Device == device })
 }
 
-func (s *Scheduler) reportFaultyWorker(device model.DeviceID, jobID string) {
+// ReportFaultyWorker stops giving jobs to device, and adds it to the policy.
+func (s *Scheduler) ReportFaultyWorker(device model.DeviceID, jobID string) {
 	q := &s.executor.verdicts
 	if s.env.View.Policy.IsFaultyWorker(device) || q.contains(device) || len(q.workers) == maxVerdicts {
 		return

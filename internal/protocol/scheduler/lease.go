@@ -17,7 +17,7 @@ const (
 )
 
 func (t *task) propose() {
-	if t.canRunHere() && t.role != roleTakeover {
+	if t.canRunHere() && t.role != roleTakeover && t.loan == nil && !t.lacksInput {
 		t.scheduler.executor.reserve(t)
 	}
 	if t.phase != phaseProposing {
@@ -37,6 +37,9 @@ func (t *task) OnLease(job *model.Job) {
 		t.outcome = nil
 	}
 	t.leaseSeenAt, t.foreignLeaseUntil = t.env.Now(), 0
+	if t.reviewLoan() {
+		return
+	}
 	if job.Spec != t.job.Spec {
 		// The submitter may learn of the mismatch only once the other spec is confirmed.
 		t.saving.isRequested = true
@@ -134,6 +137,10 @@ func (t *task) checkAssignment() {
 	t.env.StartTimer(&t.phaseTimer, 4*reassignmentInterval, t.checkAssignment)
 	switch {
 	case !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() || t.outcome != nil || t.slot.state == slotRunning:
+	case t.loan != nil:
+		if !t.reviewLoan() {
+			t.findSlot(true)
+		}
 	case t.saving.isConfirmed || t.role == roleTakeover || t.proposal.IsRecomputing():
 		t.excluded = nil
 		t.findSlot(true)

@@ -23,7 +23,7 @@ const (
 // checkProgress ends or moves an attempt that makes no progress, and reports whether it did.
 func (t *task) checkProgress() bool {
 	now := t.env.Now()
-	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching() || t.slot.state == slotNone)
+	isUnplaced := t.outcome == nil && t.loan == nil && !t.proposal.IsWritingOutcome() && (t.isFetching() || t.slot.state == slotNone)
 	switch {
 	case t.proposal.NeedsOtherWorker():
 		t.scheduler.executor.failures.avoidJob(t.key, now+wrongOutputBackoff)

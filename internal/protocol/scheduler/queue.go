@@ -48,6 +48,9 @@ type runQueue struct {
 
 // findSlot queues the leased job here or, if mayMove, hands it to a better worker.
 func (t *task) findSlot(mayMove bool) {
+	if t.advanceLoan() {
+		return
+	}
 	t.OnPhase(model.PhaseQueue)
 	if t.role == roleRemoteWorker && !t.canRunHere() {
 		t.declineOrigin()
@@ -61,6 +64,9 @@ func (t *task) findSlot(mayMove bool) {
 		}
 	}
 	t.env.AdvanceTimer(&t.phaseTimer, reassignmentInterval, t.checkAssignment)
+	if t.tryLoan() {
+		return
+	}
 	if !t.canRunHere() {
 		t.scheduler.executor.release(t)
 		t.save()

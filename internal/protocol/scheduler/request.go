@@ -22,12 +22,20 @@ const (
 // passed, when its ID proves to belong to another spec, or when nothing can be proven.
 // A call of cancel, as a step of its own, says that the client has gone.
 func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) (cancel func()) {
-	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec}
+	return s.submitJob(job, nil, wait, done)
+}
+
+// submitJob takes the origin of SubmitToOrigin, or nil.
+func (s *Scheduler) submitJob(job *model.Job, origin *attachedWorker, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec, lacksInput: origin != nil}
 	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.ComputePayloadSize())*time.Second/minUploadRate
 	c.done = func(answer model.Answer) {
-		if c.precedesCommit {
+		switch {
+		case c.precedesCommit:
 			done(answer)
-		} else {
+		case c.lacksInput && answer.Outcome != nil && !answer.Outcome.OutputRef.IsInline():
+			done(model.Answer{Cause: model.CausePayloadLost}) // The output may have to be computed again (O7).
+		default:
 			s.answerSubmitter(job, answer, timeout, done)
 		}
 	}
@@ -43,7 +51,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.refuseClient(c, model.CauseDiskFull)
 	default:
 		deadline := s.makeDeadline(job, wait)
-		choice, reason := s.admitJob(job, deadline)
+		choice, reason := s.admitJob(job, deadline, origin != nil)
 		if reason != model.RefusalNone {
 			c.done(model.MakeRefusal(reason))
 			break
@@ -53,6 +61,12 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		t := s.addTask(key, job, roleSubmitter)
 		t.owner, t.isAdmitted, t.deadline, t.bypassesLoadLimits = c, true, deadline, s.env.BypassesLoadLimits
 		s.concurrency.startJob()
+		if origin != nil {
+			t.lacksInput = true
+			t.beginLoan(origin)
+			t.propose()
+			break
+		}
 		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assignWorker(choice)

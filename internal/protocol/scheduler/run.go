@@ -7,6 +7,7 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // Step 9: a free worker runs the next batch of queued jobs.
@@ -150,7 +151,7 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	if unconfirmed, isUnconfirmed := errors.AsType[*machine.UnconfirmedFailureError](err); isUnconfirmed {
 		outcome = failures.classifyFailure(t.key, spec, unconfirmed)
 		if outcome == nil && spec == t.job.Spec && t.job.IsComplete() {
-			t.scheduler.startSpotCheck(t.job, t.scheduler.makeOwnVotes(*result), unconfirmed.Outcome)
+			t.scheduler.startSpotCheck(t.job, t.env.Self, *result, unconfirmed.Outcome)
 		}
 	} else if err != nil {
 		failures.recordFailure(t.key, nil)
@@ -162,11 +163,16 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		return
 	}
 	failures.streak = 0
+	t.acceptOutcome(spec, outcome, t.env.Self, *result)
+}
+
+// acceptOutcome commits the outcome of a run of spec on worker, which is this device or an attached one.
+func (t *task) acceptOutcome(spec model.Spec, outcome *model.Outcome, worker *model.Member, result wire.RunResult) {
 	t.OnPhase(model.PhaseWrite)
 	t.shortenClaim()
 	finished := *outcome
-	finished.Worker = t.env.Self.Device
-	t.outcome, t.outcomeSpec, t.isOutcomeStored, t.result = &finished, spec, false, *result
+	finished.Worker = worker.Device
+	t.outcome, t.outcomeSpec, t.isOutcomeStored, t.result, t.worker = &finished, spec, false, result, worker
 	if !t.lacksVerification() {
 		t.saving.timer.Stop()
 	}

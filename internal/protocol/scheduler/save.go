@@ -104,6 +104,9 @@ func (t *task) endPostponement() {
 
 func (t *task) save() {
 	t.saving.isRequested = true
+	if t.loan != nil || t.lacksInput {
+		return
+	}
 	if t.saving.permit == permitPostponed {
 		t.saving.permit = permitNone
 	}

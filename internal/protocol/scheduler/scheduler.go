@@ -33,7 +33,10 @@ type Scheduler struct {
 	// reruns holds the reruns that wait for a worker's answer, by the ID of their request.
 	reruns         map[uint64]*rerun
 	spotChecks     []*spotCheck
+	samplers       map[model.DeviceID]*runSampler // of this device and its attached ones
 	recomputations map[wire.JobOutput]*recomputation
+
+	attachedWorkers []*attachedWorker
 
 	compilations []*compilation
 	timings      []timing // oldest first

@@ -82,6 +82,10 @@ type task struct {
 	slot        slot
 	placedAt    time.Duration // when the task began, or last had both a slot and its blobs
 
+	// loan is set only while proposing, and without a slot. lacksInput means that only the worker of the first loan has the input.
+	loan                      *loan
+	hasFailedLoan, lacksInput bool
+
 	// Save and commit.
 	saving                    saveState
 	inputUpload, outputUpload upload
@@ -89,8 +93,9 @@ type task struct {
 	outcomeSpec               model.Spec
 	// isOutcomeStored means that outcome comes from a record, and so has its Sequence.
 	isOutcomeStored bool
-	// result is that of the run that gave outcome, unless isOutcomeStored.
+	// result and worker are those of the run that gave outcome, unless isOutcomeStored.
 	result       wire.RunResult
+	worker       *model.Member
 	verification *verification
 }
 
@@ -99,7 +104,7 @@ func (t *task) formatState() string {
 	return [...]string{roleSubmitter: "submitter", roleRemoteWorker: "remoteWorker", roleTakeover: "takeover"}[t.role] +
 		[...]string{phaseWaiting: " waiting", phaseProposing: " proposing", phaseDispatched: " dispatched", phaseEnded: " ended"}[t.phase] +
 		[...]string{slotReserved: " reserved", slotQueued: " queued", slotRunning: " running"}[t.slot.state] +
-		[...]string{permitPostponed: " postponed", permitDeferred: " deferred", permitHeld: " held"}[t.saving.permit]
+		[...]string{permitPostponed: " postponed", permitDeferred: " deferred", permitHeld: " held"}[t.saving.permit] + map[bool]string{true: " lent"}[t.loan != nil]
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job, role role) *task {
@@ -121,6 +126,7 @@ func (t *task) setPhase(next phase) {
 			t.predecessor, t.proposal = t.proposal.Stop(), nil
 		}
 		t.saving.timer.Stop()
+		t.endLoan()
 		t.scheduler.executor.release(t)
 		t.saving.cancelDeferral()
 	}

@@ -78,11 +78,11 @@ func TestInputsOfTasksAreBounded(t *testing.T) {
 	for index := range maxTaskInputSize / len(input) {
 		last = s.addTask(model.HashJobID(strconv.Itoa(index)), &model.Job{Input: input}, roleSubmitter)
 	}
-	if _, reason := s.admitJob(&model.Job{}, 0); reason != model.RefusalMemoryLimit {
+	if _, reason := s.admitJob(&model.Job{}, 0, false); reason != model.RefusalMemoryLimit {
 		t.Errorf("a job was admitted with %d bytes of inputs in memory", s.taskInputSize)
 	}
 	last.end()
-	if _, reason := s.admitJob(&model.Job{}, 0); reason != model.RefusalNone {
+	if _, reason := s.admitJob(&model.Job{}, 0, false); reason != model.RefusalNone {
 		t.Errorf("a job was refused with %d bytes of inputs in memory", s.taskInputSize)
 	}
 }

@@ -35,7 +35,7 @@ func (t *task) startVerification() {
 	t.stopVerification()
 	t.OnPhase(model.PhaseRun)
 	t.verification = &verification{outcome: t.outcome, acceptedAt: t.env.Now(), comparison: comparison{
-		scheduler: t.scheduler, job: t.job, purpose: model.RerunVerification, votes: t.scheduler.makeOwnVotes(t.result),
+		scheduler: t.scheduler, job: t.job, purpose: model.RerunVerification, votes: []vote{makeVote(t.env.Self, t.result)},
 		isUrgent: t.isCountedAsSaved(), done: t.finishVerification,
 	}}
 	// After a disagreement, two further runs on faster workers end sooner than one on a slower worker.
@@ -62,7 +62,7 @@ func (t *task) finishVerification(verifier *model.DeviceID) {
 	v := t.verification
 	t.stopVerification()
 	if verifier == nil && v.isTied() {
-		t.scheduler.startSpotCheck(v.job, v.votes, v.outcome)
+		t.scheduler.startSpotCheck(v.job, t.env.Self, v.votes[0].RunResult, v.outcome, v.votes[1:]...)
 	}
 	switch {
 	case v.outcome != t.outcome:

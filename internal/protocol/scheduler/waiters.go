@@ -28,10 +28,12 @@ type client struct {
 	spec *model.Spec // nil for a read
 	done func(model.Answer)
 
-	isOwner   bool
-	needsRead bool
-	isInRead  bool // the read in progress began after this client arrived
-	isDue     bool // its wait is over
+	// lacksInput marks a client of SubmitToOrigin.
+	lacksInput bool
+	isOwner    bool
+	needsRead  bool
+	isInRead   bool // the read in progress began after this client arrived
+	isDue      bool // its wait is over
 	// precedesCommit means that the job has just committed, so that its group has the output.
 	precedesCommit bool
 	evidence       *model.Answer
@@ -201,7 +203,7 @@ func (w *waiterSet) handleReadResult(answer model.Answer) {
 func (t *task) explainTimeout() model.Answer {
 	switch {
 	case t.saving.isConfirmed:
-	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
+	case t.loan != nil && t.loan.cancel != nil, t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
 		return model.Answer{Cause: model.CauseSlowWorker}
 	case t.verification != nil:
 		return model.MakeRefusal(model.RefusalJobInProgress)

@@ -20,6 +20,7 @@ type ProxyPing struct {
 	RequestsReferrals bool
 	// AnswersQueries asks the member to pass on the queries that include attached devices.
 	AnswersQueries bool
+	Worker         model.WorkerOffer
 }
 
 // ProxyPong describes a member and its mesh. Its size does not depend on the number of members.
@@ -45,6 +46,11 @@ func codeProxyPing(c *coder, ping *ProxyPing) {
 	codeUint(c, &ping.Site)
 	codeRandomUint(c, &ping.PolicyDigest)
 	codeFlags(c, &ping.RequestsReferrals, &ping.AnswersQueries)
+	codeWorkerOffer(c, &ping.Worker)
+}
+
+func codeWorkerOffer(c *coder, offer *model.WorkerOffer) {
+	codeSparseUints(c, &offer.Workers, &offer.Speed, &offer.Platform)
 }
 
 func codeProxyPong(c *coder, pong *ProxyPong) {
@@ -62,7 +68,7 @@ type ProxyOperation uint8
 
 // The operations. Each is safe to repeat, at any member.
 const (
-	ProxySubmit        ProxyOperation = iota // Job, Proofs and WaitMillis; Answer
+	ProxySubmit        ProxyOperation = iota // Job, Proofs, Worker and WaitMillis; Answer
 	ProxyRead                                // Job.ID and WaitMillis; Answer
 	ProxyDescribe                            // Job.ID; Description
 	ProxyFetchOutput                         // Job.ID and Answer; the proxy then has the blob
@@ -72,6 +78,8 @@ const (
 	ProxyReadView                            // View
 	// ProxyQueryAttached comes from a member. Another member passes it to its attached devices, and such a device answers it.
 	ProxyQueryAttached // Query; QueryResult
+	// ProxyRun goes from a member to an attached device, and is never repeated.
+	ProxyRun // Job; Run
 	ProxyOperationCount
 )
 
@@ -80,6 +88,8 @@ type ProxyRequest struct {
 	Operation                             ProxyOperation
 	BypassesLoadLimits, AllowsDiskReserve bool
 	Job                                   model.Job
+	// Worker, unless it is zero, asks for Job to run on the device itself, without a copy of its input.
+	Worker model.WorkerOffer
 	// Proofs shows that a guest has the inputs of Job that are blobs.
 	Proofs     []model.Digest
 	WaitMillis uint32
@@ -101,6 +111,17 @@ type ProxyView struct {
 	Policy    model.Policy
 }
 
+// AttachedRun is the result of a run on an attached device. The flags stand for a machine.UnconfirmedFailureError.
+type AttachedRun struct {
+	Outcome                     model.Outcome
+	IsUnconfirmed, NeedsWitness bool
+}
+
+func codeAttachedRun(c *coder, run *AttachedRun) {
+	codeOutcome(c, &run.Outcome)
+	codeFlags(c, &run.IsUnconfirmed, &run.NeedsWitness)
+}
+
 // ProxyResponse has one of its pointers set, or none.
 type ProxyResponse struct {
 	// Failure, unless 0, is the kind of an error, as package node numbers them. FailureText is its message.
@@ -113,6 +134,7 @@ type ProxyResponse struct {
 	Page        *model.ListPage
 	QueryResult *model.QueryResult
 	View        *ProxyView
+	Run         *AttachedRun
 	// Cause is why there is no catalog. Catalog is also nil if the request had its digest.
 	Cause   model.Cause
 	Catalog *model.Catalog
@@ -127,6 +149,9 @@ func codeProxyRequest(c *coder, request *ProxyRequest) {
 	case ProxySubmit:
 		codeJob(c, &request.Job)
 		codeList(c, &request.Proofs, codeDigest)
+		codeWorkerOffer(c, &request.Worker)
+	case ProxyRun:
+		codeJob(c, &request.Job)
 	case ProxyRead, ProxyDescribe:
 		codeString(c, &request.Job.ID)
 	case ProxyFetchOutput:
@@ -155,6 +180,7 @@ func codeProxyResponse(c *coder, response *ProxyResponse) {
 	codeOptional(c, &response.Page, codeListPage)
 	codeOptional(c, &response.QueryResult, codeQueryResult)
 	codeOptional(c, &response.View, codeProxyView)
+	codeOptional(c, &response.Run, codeAttachedRun)
 	codeAnswerCause(c, &response.Cause)
 	codeOptional(c, &response.Catalog, CatalogFormat.code)
 }

@@ -32,7 +32,7 @@ func TestEveryProxyFieldSurvivesEncoding(t *testing.T) {
 	requireRoundTrip(t, ProxyPingFormat, makeFilledValue[ProxyPing]())
 	requireRoundTrip(t, ProxyPongFormat, makeFilledValue[ProxyPong]())
 	for _, request := range []ProxyRequest{
-		{Operation: ProxySubmit, Job: makeFilledValue[model.Job](), Proofs: []model.Digest{{1}}, WaitMillis: 5, BypassesLoadLimits: true},
+		{Operation: ProxySubmit, Job: makeFilledValue[model.Job](), Proofs: []model.Digest{{1}}, Worker: makeFilledValue[model.WorkerOffer](), WaitMillis: 5, BypassesLoadLimits: true},
 		{Operation: ProxyRead, Job: model.Job{ID: "id"}, AllowsDiskReserve: true},
 		{Operation: ProxyDescribe, Job: model.Job{ID: "id"}},
 		{Operation: ProxyFetchOutput, Job: model.Job{ID: "id"}, Answer: answer},
@@ -40,12 +40,14 @@ func TestEveryProxyFieldSurvivesEncoding(t *testing.T) {
 		{Operation: ProxyUpdateCatalog, Change: makeFilledValue[model.CatalogChange](), CatalogDigest: model.Digest{1}},
 		{Operation: ProxyQueryMembers, Query: makeFilledValue[model.Query]()},
 		{Operation: ProxyReadView},
+		{Operation: ProxyRun, Job: makeFilledValue[model.Job]()},
 	} {
 		requireRoundTrip(t, ProxyRequestFormat, request)
 	}
 	requireRoundTrip(t, ProxyResponseFormat, ProxyResponse{
 		Failure: 1, FailureText: "text", Blob: new(makeFilledValue[model.BlobRef]()), Answer: &answer, Cause: model.CauseTimeout,
 		Description: new(makeFilledValue[model.JobDescription]()), Page: new(makeFilledValue[model.ListPage]()),
+		Run:  new(makeFilledValue[AttachedRun]()),
 		View: new(makeFilledValue[ProxyView]()), Catalog: new(makeFilledValue[model.Catalog]()),
 		QueryResult: &model.QueryResult{Objections: map[model.DeviceID]bool{{1}: true, {2}: false}, HasRefusedFork: true},
 	})

@@ -45,7 +45,7 @@ func (s *simulation) startAttachedDevice(d *device) {
 		peers = []string{contact.peer.Address}
 	}
 	a.selector = proxy.NewSelector(p.requester, proxy.Hooks{
-		MakePing:     func() wire.ProxyPing { return wire.ProxyPing{Site: s.getSiteLabel(d.slot)} },
+		MakePing:     func() wire.ProxyPing { return wire.ProxyPing{Site: s.getSiteLabel(d.slot), Worker: a.getOffer()} },
 		ListContacts: func() []string { return slices.Concat(d.rememberedPeers, peers) },
 		OnSearch:     a.setSearching,
 		OnPong: func(_ *model.Peer, pong *wire.ProxyPong) {
@@ -54,6 +54,7 @@ func (s *simulation) startAttachedDevice(d *device) {
 			}
 		},
 	})
+	p.responder = proxy.NewResponder(p, a)
 	a.selector.Refresh(func() {})
 }
 
@@ -86,7 +87,7 @@ func (a *attachment) forwardRequest(operation wire.ProxyOperation, job *model.Jo
 	call := &proxy.Call{}
 	call.MakeRequest = func() []byte {
 		answer = nil
-		return wire.ProxyRequestFormat.Append(nil, &wire.ProxyRequest{Operation: operation, Job: *job, WaitMillis: uint32(max(0, deadline-a.Now()).Milliseconds())})
+		return wire.ProxyRequestFormat.Append(nil, &wire.ProxyRequest{Operation: operation, Job: *job, Worker: a.getOffer(), WaitMillis: uint32(max(0, deadline-a.Now()).Milliseconds())})
 	}
 	call.OnResponse = func(_ *model.Peer, encoded []byte) (interrupt func()) {
 		response, err := wire.ProxyResponseFormat.Decode(encoded)
@@ -152,18 +153,17 @@ func (p *process) deliverFrame(e *event, frame *proxyFrame) {
 	if p.requester != nil {
 		p.requester.HandleFrame(e.sender, frame.data)
 	}
-	if p.attachment == nil {
-		if p.responder == nil {
-			p.responder = proxy.NewResponder(p, proxyService{p})
-		}
-		p.responder.HandleFrame(e.sender, frame.data)
+	if p.responder == nil {
+		p.responder = proxy.NewResponder(p, proxyService{p})
 	}
+	p.responder.HandleFrame(e.sender, frame.data)
 }
 
 // proxyService makes the requests of attached devices on the core of a member.
 type proxyService struct{ *process }
 
 func (p proxyService) StartPing(from *model.Peer, ping *wire.ProxyPing, respond func(*wire.ProxyPong)) {
+	p.offerWorker(from, ping)
 	respond(proxy.MakePong(new(p.core.GetStatus()), p.core.GetView(), p.device.id, p.HasDiskSpace(), from, ping))
 }
 
@@ -180,24 +180,7 @@ func (p proxyService) StartRequest(from *model.Peer, encoded []byte, respond fun
 	if request.Operation == wire.ProxyRead {
 		return p.core.Read(job.ID, wait, sendAnswer)
 	}
-	isReleased := false
-	var cancel func()
-	cancel = p.FetchBlobs(job.ListBlobs(), []model.Peer{*from}, func(err error) {
-		switch {
-		case isReleased:
-		case err != nil:
-			sendAnswer(model.Answer{Cause: model.CauseDiskFull}) // or any other cause that another member may lack
-		default:
-			for _, ref := range job.ListBlobs() {
-				p.storeBlob(ref) // The driver pins it.
-			}
-			cancel = p.core.Submit(job, wait, sendAnswer)
-		}
-	})
-	return func() {
-		isReleased = true
-		cancel()
-	}
+	return p.submitForDevice(from, request, sendAnswer)
 }
 
 // findProxy returns the device that serves p, or nil.

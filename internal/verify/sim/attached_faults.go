@@ -26,6 +26,7 @@ func (w *swarm) startAttachedDevices(duration time.Duration) {
 		return
 	}
 	random := w.random
+	w.executor.hasAttachedWorkers = random.drawChance(0.8)
 	for range 1 + random.IntN(3) {
 		w.startNewDevice(w.addAttachedSlot(drawChoice(random, w.slots...)))
 	}

@@ -36,6 +36,8 @@ type executorProfile struct {
 	damageProbability float64
 	damagedDevice     model.DeviceID
 	faulty            faultyWorker
+	// hasAttachedWorkers lets the attached devices run jobs.
+	hasAttachedWorkers bool
 	// verificationProbability is the share of the jobs of a random run that ask for verification.
 	verificationProbability float64
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
 )
@@ -104,6 +105,24 @@ func TestResubmissionRestoresALostOutputOnItsArchitecture(t *testing.T) {
 		s.runFor(10 * time.Second)
 		if count, runCount := s.countOutputHolders(output), s.rerunCounts[model.RerunRecomputation]; count != 5 || runCount > 2 {
 			s.fail("no-progress", "%d of 5 members have the output after %d runs; expected all after at most 2", count, runCount)
+		}
+	})
+}
+
+func TestWinnerOfAForkGainsTheLaterVerdictsOfTheLoser(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		survivors, lost := s.recoverSurvivors()
+		s.startDevices(lost)
+		s.runFor(30 * time.Second)
+		s.applyAmendment(lost[0], membership.Amendment{TrustsRestarted: true})
+		faulty := model.FaultyWorker{Device: model.DeviceID{1}, JobID: "of an attached device"}
+		s.executor.faulty.devices = append(s.executor.faulty.devices, faulty.Device)
+		s.applyAmendment(survivors[0], membership.Amendment{FaultyWorker: &faulty})
+		s.healFork()
+		s.requireWinners(lost)
+		if !s.latestView.Policy.IsFaultyWorker(faulty.Device) {
+			s.fail("verdict-lost", "view %d lacks the faulty worker that the other history has found", s.latestView.Epoch)
 		}
 	})
 }

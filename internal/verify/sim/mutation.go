@@ -10,6 +10,7 @@ import (
 
 // catchingScenarios names the scenario for a rule whose faults no random run has.
 var catchingScenarios = map[mutation.Rule]string{
+	mutation.OriginRunsOnlyNewJob:    "guest-of-saved-job",
 	mutation.RestartedMarksAll:       "lost-marks",
 	mutation.MergeAwaitsPresent:      "several-images",
 	mutation.RestoreIsRemembered:     "restarted-backups",
