@@ -76,7 +76,8 @@ func TestSpotChecksFindAFaultyAttachedWorkerOfItsOwnInputs(t *testing.T) {
 			return s.requestAnswer(faulty.process, job, s.createPayload(job, sharedProgram, 512<<10), clientWait)
 		}
 		for jobCount := 0; runJob().Outcome.Worker == faulty.id; jobCount++ {
-			if s.runFor(time.Second); jobCount == 40 {
+			s.runFor(time.Second)
+			if jobCount == 40 {
 				s.fail("no-progress", "the faulty worker has committed %d jobs, and still runs further ones", jobCount)
 			}
 		}
