@@ -4,6 +4,7 @@
 // The input is a JPEG file and the output is one JSON object. Program and photo
 // share one size limit, and Go's runtime alone would take a fifth of it.
 #include "blur.h"
+#include "encoder.h"
 #include "exif.h"
 #include "water.h"
 
@@ -40,5 +41,7 @@ void _start(void) {
   if (is_in_colour) print_member(is_blurred ? ",\"unreliable_water_fraction\":" : ",\"water_fraction\":", estimate_water_fraction(&thumbnail), 3);
   print_member(",\"blur\":", blur, 3);
   print_position(read_position(photo));
-  print_text(STDOUT, ",\"note\":\"water_fraction and blur are heuristic estimates from 0 to 1\"}\n");
+  print_text(STDOUT, ",\"note\":\"water_fraction and blur are heuristic estimates from 0 to 1\",\"thumbnail\":\"");
+  print_jpeg_as_base64(&thumbnail);
+  print_text(STDOUT, "\"}\n");
 }

@@ -5,8 +5,7 @@
 // THUMBNAIL_AREA and CELL_SIZE match training/train.py.
 enum { THUMBNAIL_AREA = 160 * 120, CELL_SIZE = 8, MAX_CELLS_PER_SIDE = 100 };
 
-// make_dct_basis returns the factors of T.81, A.3.3, indexed by 8 * position + frequency.
-static const float *make_dct_basis(void) {
+const float *make_dct_basis(void) {
   static const float cosines[] = {1, 0.98078528f, 0.92387953f, 0.83146961f, 0.70710678f, 0.55557023f, 0.38268343f, 0.19509032f, 0};
   static float basis[64];
   for (int index = 0; index < 64; index++) {
@@ -17,8 +16,7 @@ static const float *make_dct_basis(void) {
   return basis;
 }
 
-// transform_rows applies the inverse DCT to each row of source and writes it as a column of destination.
-static void transform_rows(const float *basis, const float *source, float *destination) {
+void transform_rows(const float *basis, const float *source, float *destination) {
   for (int row = 0; row < 8; row++) {
     for (int position = 0; position < 8; position++) {
       float sum = 0;

@@ -119,6 +119,9 @@ func (d *demo) showExample(ctx context.Context, endpoint *harness.Endpoint, exam
 	}
 	fmt.Fprintf(d.progress, "\nJob %q, %s submitted on the founder, was committed by execution %.8s:\n\n", example.id, example.description, outcome.ExecutionID)
 	for line := range strings.Lines(string(outcome.Output)) {
+		if head, _, hasThumbnail := strings.Cut(line, `"thumbnail":"`); hasThumbnail {
+			line = head + `"thumbnail":"..."}` + "\n"
+		}
 		fmt.Fprintf(d.progress, "    %s", line)
 	}
 	return nil

@@ -87,6 +87,7 @@ type report struct {
 	UnreliableWaterFraction *float64 `json:"unreliable_water_fraction"`
 	Blur                    float64
 	Warning                 string
+	Thumbnail               []byte
 	Position                *struct {
 		Latitude, Longitude float64
 		Altitude            *float64 `json:"altitude_m"`
