@@ -53,6 +53,8 @@ type ClosureList struct {
 	// Version is what a route that is sent now gets as ClosuresVariable. It is empty while Problem stops routes.
 	Version string `json:"version,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// IsOutdated is set only for the parameter recent, by a node that cannot reach a majority.
+	IsOutdated bool `json:"outdated,omitempty"`
 	// ReportCount counts the active reports.
 	ReportCount int `json:"report_count"`
 	// Reports has those, oldest first, and then the ones in this node's outbox.

@@ -10,6 +10,7 @@ import (
 	"image/jpeg"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -130,7 +131,8 @@ func TestWebPageDrawsARoute(t *testing.T) {
 	page.waitForCondition(`[".road", ".route", ".blocked.line", ".blocked.area"].every(selector => document.querySelector(".map " + selector).getTotalLength() > 20)`)
 	page.checkLayout("route")
 	description, content := page.downloadFile("Download GPX")
-	requireEqual(t, description, "camp-7-route.gpx application/gpx+xml")
+	requireEqual(t, regexp.MustCompile(`\d{8}T\d{6}Z`).ReplaceAllString(description, "TIME"), "camp-7-route-TIME.gpx application/gpx+xml")
+	requireContains(t, content, "closures: none</name>")
 	var gpx struct {
 		XMLName xml.Name `xml:"http://www.topografix.com/GPX/1/1 gpx"`
 		Points  []struct {
@@ -148,7 +150,7 @@ func TestWebPageDrawsARoute(t *testing.T) {
 	floods := writeFile(t, directory, "floods.geojson", `{"type":"Feature","properties":{"Flooded":"YES","name":"\"}"},"geometry":{"type":"Point","coordinates":[2.005,-1]}}`)
 	page.runActions(chromedp.SetValue("#program", "route"), chromedp.SetValue("#start", "1,0° S; 2,0° E"), chromedp.SetValue("#end", "1,2,3"))
 	page.submitPaths("route", roads, floods)
-	page.waitForText("#form-error", `The position is "1,2,3"`)
+	page.waitForText("#form-error", `To is "1,2,3"`)
 	page.runActions(chromedp.SetValue("#end", "-1, 2.01"), chromedp.SetValue("#profile", "foot"))
 	page.pressButton("Submit")
 	page.waitForText(newestCard+" table", "Distance<b>Detour {1.6 km")

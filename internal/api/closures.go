@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"net/http"
@@ -36,15 +37,22 @@ func listRoads(table shared.Table) []client.SharedFile {
 }
 
 func (s *Server) listClosures(writer http.ResponseWriter, request request) error {
-	isBrief, err := parseBoolean(request.query, "brief")
+	isBrief, briefErr := parseBoolean(request.query, "brief")
+	isRecent, err := parseBoolean(request.query, "recent")
+	if err = cmp.Or(briefErr, err); err != nil {
+		return err
+	}
+	list := client.ClosureList{Reports: []client.Closure{}}
+	var table shared.Table
+	if isRecent {
+		table, list.IsOutdated, err = s.shared.ReadRecentTable(request.Context())
+	} else {
+		table, err = s.shared.ReadTable(request.Context())
+	}
 	if err != nil {
 		return err
 	}
-	table, err := s.shared.ReadTable(request.Context())
-	if err != nil {
-		return err
-	}
-	list := client.ClosureList{Reports: []client.Closure{}, Roads: listRoads(table)}
+	list.Roads = listRoads(table)
 	set, err := s.closures.GetSet(request.Context(), table)
 	if errors.Is(err, node.ErrOutputUnavailable) && !isBrief { // The remedy may need the ID of a report.
 		list.Problem = err.Error()

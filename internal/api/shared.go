@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -105,6 +106,10 @@ func (s *Server) putSharedFile(writer http.ResponseWriter, request request) erro
 }
 
 func (s *Server) getSharedFile(writer http.ResponseWriter, request request) error {
+	if content, isCached := s.closures.FindCachedContent(request.jobID); isCached {
+		writeBytes(writer, bytes.NewReader(content), uint32(len(content)))
+		return nil
+	}
 	refs, err := s.shared.ResolveContents(request.Context(), request.jobID)
 	if err != nil {
 		return convertMissingFile(err)

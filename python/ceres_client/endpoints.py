@@ -312,6 +312,10 @@ class Endpoints:
         """Returns the closures that a route gets now."""
         return self._request_json(models.ClosureList, Request("GET", "/v1/closures"))
 
+    def list_photos(self, prefix: str = "") -> models.PhotoList:
+        """Returns the results of triage whose job IDs start with `prefix`, as of a few seconds ago."""
+        return self._request_json(models.PhotoList, Request("GET", "/v1/photos", {"prefix": prefix}))
+
     def reopen_closures(self, *closure_ids: str) -> None:
         """Ends these reports, and no others."""
         self._transport.send_request(Request("POST", "/v1/closures/reopenings", {"id": closure_ids}))

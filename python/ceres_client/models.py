@@ -97,6 +97,8 @@ class SharedFile(TypedDict):
 class ClosureList(TypedDict):
     layers: list[SharedFile]
     """The published files with the role closures."""
+    outdated: NotRequired[bool]
+    """Only with the parameter recent."""
     problem: NotRequired[str]
     """Why no route can be planned now."""
     report_count: int
@@ -358,6 +360,39 @@ class Overview(TypedDict):
     sites: list[OverviewSite]
     """The devices by --site label or subnet."""
     uptime_ms: int
+
+
+class PhotoPosition(TypedDict):
+    latitude: float
+    longitude: float
+
+
+class PhotoScores(TypedDict):
+    blur: float
+    position: NotRequired[PhotoPosition]
+    unreliable_water_fraction: NotRequired[float]
+    warning: NotRequired[str]
+    water_fraction: NotRequired[float]
+
+
+class Photo(TypedDict):
+    id: str
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
+    scores: PhotoScores
+    """As in the output of triage, without the fields that are null there."""
+
+
+class PhotoList(TypedDict):
+    failed_count: int
+    """Jobs that will have none."""
+    failed_shard_count: int
+    """If it is not 0, photos may be missing."""
+    pending_count: int
+    """Jobs that have no scores yet."""
+    photos: list[Photo]
+    version: str
+    """Changes with the photos."""
 
 
 class Policy(TypedDict):

@@ -237,6 +237,7 @@ class MeshTest(unittest.TestCase):
         self.reader.run_job(trip)
         closure = self.client.add_closure((-1, 2.005), radius_metres=30, note="ford")
         closures = self.reader.list_closures()
+        self.assertEqual(self.reader.list_photos("no-flight/")["photos"], [])
         self.assertEqual([(report["id"], report["note"]) for report in closures["reports"]], [(closure["id"], "ford")])
         blocked = self.reader.submit_job(trip, wait_seconds=60)
         self.assertEqual((blocked["spec"]["environment"], blocked["outcome"]["exit_code"]), ({"CERES_CLOSURES": closures["version"]}, 3))

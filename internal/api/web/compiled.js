@@ -6,6 +6,7 @@
 const HEADER = [0x89, 0x43, 0x4d, 0x41, 0x50, 0x0d, 0x0a, 1];
 const SECTION_COUNT = 7;
 const CHECKSUM_SIZE = 8;
+const STREET_FLAG = 1;
 const UNITS_PER_DEGREE = 1e7;
 const METRES_PER_DEGREE = 111_195;
 const CIRCLE_EDGE_COUNT = 32;
@@ -26,12 +27,18 @@ class Decoder {
 
   /** @returns {number} */
   readUint() {
-    for (let [value, shift] = [0, 0]; this.hasData(); shift += 7) {
+    for (let value = 0, shift = 0; this.hasData(); shift += 7) {
       const byte = this.bytes[this.offset++];
       value |= (byte & 0x7f) << shift;
       if (byte < 0x80) return value >>> 0;
     }
     throw new Error("The compiled map is truncated.");
+  }
+
+  /** @returns {number} */
+  readInt() {
+    const value = this.readUint();
+    return (value >>> 1) ^ -(value & 1);
   }
 
   /** @returns {Uint8Array} */
@@ -42,10 +49,7 @@ class Decoder {
 
   /** @param {number[]} previous @returns {number[]} in units of the format */
   readDelta(previous) {
-    return previous.map((units) => {
-      const delta = this.readUint();
-      return (units + ((delta >>> 1) ^ -(delta & 1))) | 0;
-    });
+    return previous.map((units) => (units + this.readInt()) | 0);
   }
 
   /** @param {number[]} origin @returns {number[][]} in units of the format */
@@ -61,28 +65,45 @@ const textDecoder = new TextDecoder();
 /** @param {number[]} units @returns {Position} */
 const convertPosition = ([x, y]) => [x / UNITS_PER_DEGREE, y / UNITS_PER_DEGREE];
 
-/** @param {Uint8Array} topology @param {Uint8Array} geometry @param {Uint8Array} texts @returns {Shape[]} */
+/** A district has 150,000 sections between junctions, which as Shapes would take a phone seconds to allocate.
+ * @typedef {object} RoadTable
+ * @property {Float64Array} coordinates the longitude and latitude of each position in turn
+ * @property {Uint32Array} starts the index in coordinates of each section, and their end
+ * @property {Uint8Array} isStreet 1 for a section whose class is for vehicles
+ * @property {(section: number) => string} getName */
+
+/** @param {Uint8Array} topology @param {Uint8Array} geometry @param {Uint8Array} texts @returns {RoadTable} */
 function readRoads(topology, geometry, texts) {
-  if (topology.length === 0) return [];
   const [edges, records] = [new Decoder(topology), new Decoder(geometry)];
-  const [, edgeCount, styleCount] = [edges.readUint(), edges.readUint(), edges.readUint()];
-  for (let index = 0; index < 4 * styleCount; index++) edges.readUint();
-  /** @type {number[][]} */
-  const nodes = [];
-  /** @type {Map<number, string>} */
-  const names = new Map();
+  const [nodeCount, edgeCount, styleCount] = [edges.readUint(), edges.readUint(), edges.readUint()];
+  const styleFlags = Array.from({ length: styleCount }, () => [edges.readUint(), edges.readUint(), edges.readUint(), edges.readUint()][2]);
+  const [nodes, coordinates] = [new Int32Array(2 * nodeCount + 2), new Float64Array(4 * edgeCount + geometry.length)]; // nodes starts with the origin
+  const [starts, textOffsets, isStreet] = [new Uint32Array(edgeCount + 1), new Uint32Array(edgeCount), new Uint8Array(edgeCount)];
+  let [nodeEnd, end] = [2, 0];
   const readNode = () => {
     const distance = edges.readUint();
-    if (distance === 0) nodes.push(edges.readDelta(nodes[nodes.length - 1] ?? [0, 0]));
-    return nodes[nodes.length - Math.max(distance, 1)];
+    for (let axis = 0; axis < 2 && distance === 0; axis++, nodeEnd++) nodes[nodeEnd] = nodes[nodeEnd - 2] + edges.readInt();
+    return nodeEnd - 2 * Math.max(distance, 1);
   };
-  return Array.from({ length: edgeCount }, () => {
-    const [from, to, textOffset] = [readNode(), readNode(), records.readUint()];
-    for (let index = 0; index < 3; index++) edges.readUint(); // the length, the style and the size of the record
-    const name = names.get(textOffset) ?? textDecoder.decode(new Decoder(texts, textOffset).readBytes());
-    names.set(textOffset, name);
-    return { kind: "line", parts: [[from, ...records.readDeltas(from), to].map(convertPosition)], name, isRoad: true, isBlocked: false };
-  });
+  const addPosition = (/** @type {number} */ x, /** @type {number} */ y) => {
+    coordinates[end++] = x / UNITS_PER_DEGREE;
+    coordinates[end++] = y / UNITS_PER_DEGREE;
+  };
+  for (let edge = 0; edge < edgeCount; edge++) {
+    const from = readNode();
+    const to = readNode();
+    edges.readUint(); // the length
+    isStreet[edge] = styleFlags[edges.readUint()] & STREET_FLAG;
+    edges.readUint(); // the size of the record
+    textOffsets[edge] = records.readUint();
+    let x = nodes[from];
+    let y = nodes[from + 1];
+    addPosition(x, y);
+    for (let count = records.readUint(); count > 0; count--) addPosition((x = (x + records.readInt()) | 0), (y = (y + records.readInt()) | 0));
+    addPosition(nodes[to], nodes[to + 1]);
+    starts[edge + 1] = end;
+  }
+  return { coordinates: coordinates.slice(0, end), starts, isStreet, getName: (edge) => textDecoder.decode(new Decoder(texts, textOffsets[edge]).readBytes()) };
 }
 
 /** @param {Position} centre @param {number} radius in metres @returns {Position[]} */
@@ -110,17 +131,18 @@ function readClosures(section) {
   return shapes;
 }
 
-/** @param {Uint8Array} bytes compiled layers and text documents in any order @returns {{shapes: Shape[], texts: Uint8Array[]}} */
+/** @param {Uint8Array} bytes compiled layers and text documents in any order @returns {{tables: RoadTable[], closures: Shape[], texts: Uint8Array[]}} */
 export function readCompiledLayers(bytes) {
-  const [layers, texts] = [/** @type {Shape[][]} */ ([]), /** @type {Uint8Array[]} */ ([])];
+  const [tables, layers, texts] = [/** @type {RoadTable[]} */ ([]), /** @type {Shape[][]} */ ([]), /** @type {Uint8Array[]} */ ([])];
   let textStart = 0;
   for (let offset = bytes.indexOf(HEADER[0]); offset >= 0; offset = bytes.indexOf(HEADER[0], Math.max(offset + 1, textStart))) {
     if (!HEADER.every((byte, index) => bytes[offset + index] === byte)) continue;
     const decoder = new Decoder(bytes, offset + HEADER.length);
     const [, topology, geometry, names, closures] = Array.from({ length: SECTION_COUNT }, () => decoder.readBytes());
-    layers.push(readRoads(topology, geometry, names), readClosures(closures));
+    if (topology.length > 0) tables.push(readRoads(topology, geometry, names));
+    layers.push(readClosures(closures));
     texts.push(bytes.subarray(textStart, offset));
     textStart = decoder.offset + CHECKSUM_SIZE;
   }
-  return { shapes: layers.flat(), texts: [...texts, bytes.subarray(textStart)].filter((text) => text.length > 0) };
+  return { tables, closures: layers.flat(), texts: [...texts, bytes.subarray(textStart)].filter((text) => text.length > 0) };
 }

@@ -79,8 +79,22 @@ export function readShapes(text) {
   return documents.flat();
 }
 
-/** @param {Blob} file compiled layers, and text in UTF-8 or in UTF-16 with a byte-order mark @returns {Promise<Shape[]>} */
-export async function loadShapes(file) {
-  const { shapes, texts } = readCompiledLayers(new Uint8Array(await file.arrayBuffer()));
-  return [shapes, ...texts.map((bytes) => readShapes(new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]]).decode(bytes)))].flat();
+/** @typedef {import("./compiled.js").RoadTable} RoadTable */
+/** @typedef {{tables: RoadTable[], closures: Shape[]}} Layer */
+
+/** @param {Shape[]} roads @returns {RoadTable} */
+function makeRoadTable(roads) {
+  const sections = roads.flatMap(({ parts, name }) => parts.filter((part) => part.length > 1).map((part) => ({ part, name })));
+  const starts = new Uint32Array(sections.length + 1);
+  sections.forEach(({ part }, index) => (starts[index + 1] = starts[index] + 2 * part.length));
+  const coordinates = Float64Array.from(sections.flatMap(({ part }) => part.flatMap((position) => position.slice(0, 2))));
+  return { coordinates, starts, isStreet: new Uint8Array(sections.length).fill(1), getName: (section) => sections[section].name };
+}
+
+/** @param {Blob} file compiled layers, and text in UTF-8 or in UTF-16 with a byte-order mark @returns {Promise<Layer>} */
+export async function loadLayer(file) {
+  const { tables, closures, texts } = readCompiledLayers(new Uint8Array(await file.arrayBuffer()));
+  const shapes = texts.flatMap((bytes) => readShapes(new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]]).decode(bytes)));
+  const textTable = makeRoadTable(shapes.filter(({ isRoad, isBlocked }) => isRoad && !isBlocked));
+  return { tables: textTable.isStreet.length > 0 ? [...tables, textTable] : tables, closures: closures.concat(shapes.filter(({ isBlocked }) => isBlocked)) };
 }

@@ -6,7 +6,7 @@ import { formatLimit, programSizes } from "./limits.js";
 import { copySelection, initializeShared, isListCurrent, listConflictingMaps, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
 import { getSubmissionDay, loadToday } from "./today.js";
-import { ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
+import { PHOTO_PROGRAM, ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 import { initializeTrip, readTrip } from "./trip.js";
 import { addUpload, restoreUploads } from "./uploads.js";
 
@@ -28,6 +28,7 @@ function readForm() {
   const trip = program === ROUTE_PROGRAM ? readTrip() : undefined;
   return {
     program, trip, id: getInput("job-id").value.trim(), day: getInput("day").value, isDelivery: getInput("delivery").checked,
+    flight: program === PHOTO_PROGRAM ? getInput("flight").value.trim() : "",
     files: Array.from(getInput("input").files ?? []), module: getModule(), selection: copySelection(),
     jobArguments: trip?.arguments ?? (getElement("arguments-field").hidden ? [] : getInput("arguments").value.split("\n").filter(Boolean)),
   };
@@ -42,7 +43,7 @@ function computeNodeFields(form) {
   const shared = listSelectedInputs(selection);
   // With digests, every attempt sends the same spec. A route without an ID is safer on the layers that are the latest when it reaches the mesh.
   const usesDigests = isListCurrent() && (id !== "" || !trip);
-  const references = [...shared.map(({ name, digest }) => (usesDigests ? digest : name)), ...listConflictingMaps(selection)];
+  const references = [...shared.map((file) => (usesDigests ? (trip && file.compiled_digest) || file.digest : file.name)), ...listConflictingMaps(selection)];
   return {
     parameters: [...references.map((reference) => ["shared", reference]), ...jobArguments.map((argument) => ["arg", argument])],
     sharedSize: shared.reduce((sum, { size }) => sum + size, 0),
@@ -70,7 +71,7 @@ const checkReadable = (file) => file.slice(0, 1).arrayBuffer().catch(() => {
  * @returns {Promise<void>} */
 async function submitFiles() {
   const form = readForm();
-  const { program, id, day, isDelivery, files, module, trip } = form;
+  const { program, id, day, isDelivery, files, module, trip, flight } = form;
   const contents = files.length > 0 && !trip ? files.map((file) => ({ name: file.name, content: file })) : [{ content: new Blob(files) }];
   if (id && contents.length > 1) throw new Error(`A job ID names one job, but ${contents.length} files are selected.`);
   if (id && program === SHEET_PROGRAM && (isDelivery || day)) throw new Error("A sheet with its own job ID can neither be a delivery nor name a day. Clear the job ID under More options.");
@@ -81,7 +82,10 @@ async function submitFiles() {
   }
   // A route's form keeps its files, and sendBlob cannot name the one that has changed.
   if (trip && files.length > 0) await Promise.all(files.map(checkReadable));
-  for (const content of contents) addUpload({ ...content, ...computeNodeFields(form), program, id, module, answers: { day, add: String(isDelivery) } }, refreshedFields);
+  for (const content of contents) {
+    const jobId = id || (flight && "name" in content ? `${PHOTO_PROGRAM}/${flight}/${content.name}` : "");
+    addUpload({ ...content, ...computeNodeFields(form), program, id: jobId, module, answers: { day, add: String(isDelivery) } }, refreshedFields);
+  }
   showText("form-error", "");
   if (getInput("job-id").value.trim() === id) getInput("job-id").value = "";
   if (trip) return;
@@ -96,6 +100,7 @@ function showProgramFields() {
   getElement("module-field").hidden = program !== "";
   getInput("module").required = program === "";
   getElement("trip").hidden = !isRoute;
+  getElement("flight-field").hidden = program !== PHOTO_PROGRAM;
   getElement("arguments-field").hidden = builtinNames.has(program);
   getElement("shared").hidden = getElement("publish-form").hidden = builtinNames.has(program) && !isRoute;
   getElement("day-field").hidden = getElement("delivery-field").hidden = getElement("today").hidden = program !== SHEET_PROGRAM;

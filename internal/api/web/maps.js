@@ -1,25 +1,21 @@
 // The maps on which a route was planned.
 import { requestJson } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
-import { loadShapes } from "./geodata.js";
-import { isListCurrent, readSharedFile, refreshSharedFiles, sharedFiles } from "./shared.js";
+import { loadLayer } from "./geodata.js";
+import { loadSharedLayer } from "./map-store.js";
+import { isListCurrent, refreshSharedFiles, sharedFiles } from "./shared.js";
 
-/** @typedef {import("./geodata.js").Shape} Shape */
 /** @typedef {import("./api.js").Job["spec"]} Spec */
 
 const REQUEST_TIMEOUT_MS = 5000;
 
 /** @type {string | undefined} the version of the closures, unless the last refresh has failed */
 let closureVersion;
-/** @type {Map<string, Shape[]>} the shared inputs of the last route by digest, which the next one probably uses too */
-let cachedShapes = new Map();
 
-/** @param {Spec} spec @param {Blob} [input] the job's own @returns {Promise<Shape[]>} nothing if a layer is missing, which would hide its floods */
+/** @param {Spec} spec @param {Blob} [input] the job's own
+ * @returns {Promise<import("./geodata.js").Layer[]>} nothing if a layer is missing, which would hide its floods */
 export async function loadMaps({ shared = [], input_size: inputSize }, input = new Blob()) {
-  if (input.size !== inputSize) return [];
-  const layers = await Promise.all(shared.map(async ({ digest }) => cachedShapes.get(digest) ?? loadShapes(await readSharedFile(digest))));
-  cachedShapes = new Map(shared.map(({ digest }, index) => [digest, layers[index]]));
-  return [...layers, await loadShapes(input)].flat();
+  return input.size === inputSize ? Promise.all([...shared.map(({ digest }) => loadSharedLayer(digest)), loadLayer(input)]) : [];
 }
 
 /** @returns {NodeListOf<HTMLElement>} those of the routes whose results are open */

@@ -45,10 +45,10 @@ async function createOutput(upload, { id, name, totals, reason = "" }) {
   const object = parseObject(text);
   const route = object?.features?.[0]?.properties;
   /** @type {import("./api.js").Job} */
-  const { spec, outcome } = await requestJson(`/v1/jobs/${formatIdQuery(id)}`);
+  const { spec, outcome, origin } = await requestJson(`/v1/jobs/${formatIdQuery(id)}`);
   if (route?.flooded_segment_count !== undefined) {
-    const [warning, shapes] = await Promise.all([createMapWarning(spec), loadMaps(spec, upload.content).catch(console.error)]);
-    return [warning, ...createRoute(text, route, stem, shapes ?? [])];
+    const [warning, layers] = await Promise.all([createMapWarning(spec), loadMaps(spec, upload.content).catch(console.error)]);
+    return [warning, ...createRoute(text, route, stem, layers ?? [], origin?.time)];
   }
   if (object?.water_fraction !== undefined) {
     return [...createPhoto(upload.photo ?? { name: stem, scores: object }), createDownload("Download JSON", `${stem}-triage`, "json", () => [output])];

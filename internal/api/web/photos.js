@@ -2,7 +2,8 @@
 import { createContainer, createElement, getElement, showText } from "./dom.js";
 import { createDownload, formatCsv, formatGpx } from "./download.js";
 
-/** @typedef {{water_fraction: number | null, unreliable_water_fraction?: number, blur: number, position: {latitude: number, longitude: number} | null, warning?: string}} Scores */
+/** @typedef {{water_fraction?: number | null, unreliable_water_fraction?: number, blur: number, position?: {latitude: number, longitude: number} | null,
+ *   warning?: string, thumbnail?: string}} Scores */
 /** @typedef {{name: string, scores: Scores, preview?: Blob}} Photo */
 
 const PAGE_SIZE = 20;
@@ -12,6 +13,7 @@ const BLUR_THRESHOLD = 0.4;
 
 /** @type {Photo[]} */
 let ranking = [];
+let missingCount = 0;
 let shownCount = PAGE_SIZE;
 /** @type {WeakMap<Photo, HTMLElement>} */
 const cards = new WeakMap();
@@ -27,21 +29,21 @@ export async function createPreview(photo) {
 }
 
 /** @param {Scores} scores @returns {string} */
-function describeScores({ water_fraction: waterFraction, blur }) {
+export function describeScores({ water_fraction: waterFraction, blur }) {
   if (blur >= BLUR_THRESHOLD) return "Blurred or without detail, so water is unknown";
-  return waterFraction === null ? "Greyscale, so water is unknown" : `About ${Math.round(100 * waterFraction)}% water`;
+  return typeof waterFraction !== "number" ? "Greyscale, so water is unknown" : `About ${Math.round(100 * waterFraction)}% water`;
 }
 
 /** A sharp greyscale photo ranks first, because only a person can judge it. Blurred ones rank last, the wettest first.
- * @param {Photo} photo @returns {number} */
-function getPriority({ scores }) {
+ * @param {{scores: Scores}} photo @returns {number} */
+export function getPriority({ scores }) {
   return scores.blur >= BLUR_THRESHOLD ? (scores.unreliable_water_fraction ?? scores.water_fraction ?? 0) - 2 : scores.water_fraction ?? 2;
 }
 
 /** @param {Photo} photo @returns {HTMLElement[]} */
 export function createPhoto({ name, scores, preview }) {
-  const image = Object.assign(document.createElement("img"), { className: "preview", alt: name, hidden: !preview });
-  if (preview) image.src = URL.createObjectURL(preview);
+  const image = Object.assign(document.createElement("img"), { className: "preview", alt: name, hidden: !preview && !scores.thumbnail });
+  if (!image.hidden) image.src = preview ? URL.createObjectURL(preview) : `data:image/jpeg;base64,${scores.thumbnail}`;
   image.addEventListener("load", () => URL.revokeObjectURL(image.src));
   const position = scores.position && `${scores.position.latitude.toFixed(5)}, ${scores.position.longitude.toFixed(5)}`;
   return [
@@ -64,7 +66,8 @@ const formatRanking = () => formatCsv([
 function renderRanking() {
   const blurredCount = ranking.filter(({ scores }) => scores.blur >= BLUR_THRESHOLD).length;
   const blurredNote = blurredCount > 0 ? `. The last ${blurredCount.toLocaleString()} could not be scored: blurred, or all one surface, which may be water.` : "";
-  showText("photo-count", ranking.length > 0 ? `Photos: ${ranking.length.toLocaleString()}, most water first${blurredNote}` : "No photos yet. Send them with the program triage.");
+  const missingNote = missingCount > 0 ? `. Missing, without a result: ${missingCount.toLocaleString()}` : "";
+  showText("photo-count", ranking.length > 0 ? `Photos: ${ranking.length.toLocaleString()}, most water first${missingNote}${blurredNote}` : "No photos yet. Send them with the program triage.");
   getElement("photo-downloads").hidden = ranking.length === 0;
   getElement("more-photos").hidden = ranking.length <= shownCount;
   getElement("ranking").replaceChildren(...ranking.slice(0, shownCount).map((photo, index) => {
@@ -75,8 +78,9 @@ function renderRanking() {
   }));
 }
 
-/** @param {Photo[]} photos @returns {void} */
-export function showPhotos(photos) {
+/** @param {Photo[]} photos @param {number} unscoredCount of the others that this browser has sent @returns {void} */
+export function showPhotos(photos, unscoredCount) {
+  missingCount = unscoredCount;
   ranking = photos.sort((left, right) => getPriority(right) - getPriority(left));
   renderRanking();
 }

@@ -3,29 +3,23 @@ import { createContainer, createElement, createSvgElement, createTable } from ".
 import { createDownload, formatGpx } from "./download.js";
 import { formatDistance } from "./format.js";
 import { readShapes } from "./geodata.js";
+import { measureSegmentOffset, projectPosition } from "./projection.js";
 
 /** @typedef {import("./geodata.js").Position} Position */
 /** @typedef {import("./geodata.js").Shape} Shape */
-/** @typedef {{distance_m: number, start_offset_m: number, end_offset_m: number, flooded_segment_count: number, profile?: string, road_notes?: string}} RouteProperties */
+/** @typedef {import("./geodata.js").Layer} Layer */
+/** @typedef {{distance_m: number, start_offset_m: number, end_offset_m: number, flooded_segment_count: number, profile?: string, road_notes?: string,
+ *   closures_version?: string}} RouteProperties */
 
-const METRES_PER_DEGREE = 111_195;
 const MAX_ROAD_OFFSET_METRES = 1;
 const MIN_EXTENT_METRES = 200;
 const MAP_SIZE = 300;
 const MAP_MARGIN = 36;
 
-/** @param {Position} origin @param {Position} position @returns {number[]} metres to the east and to the south of origin */
-function projectPosition(origin, [longitude, latitude]) {
-  const degreesEast = ((longitude - origin[0] + 540) % 360) - 180;
-  return [degreesEast * Math.cos((origin[1] * Math.PI) / 180) * METRES_PER_DEGREE, (origin[1] - latitude) * METRES_PER_DEGREE];
-}
-
 /** @param {Position} position @param {Position[]} segment @returns {number} in metres */
 function measureOffset(position, segment) {
   const [[x, y], [endX, endY]] = segment.map((end) => projectPosition(position, end));
-  const [width, height] = [endX - x, endY - y];
-  const fraction = Math.max(0, Math.min(1, -(x * width + y * height) / (width ** 2 + height ** 2) || 0));
-  return Math.hypot(x + fraction * width, y + fraction * height);
+  return measureSegmentOffset(x, y, endX, endY).distance;
 }
 
 /** @param {Shape} shape @returns {Position[][]} */
@@ -53,14 +47,22 @@ function listRoads(route, shapes) {
 }
 
 /** A district has too many roads to draw or search on a phone.
- * @param {Shape} route @param {Shape[]} shapes @returns {Shape[]} all closures, and the roads that the drawing of route can show */
-function selectNearShapes(route, shapes) {
+ * @param {Shape} route @param {Layer[]} layers @returns {Shape[]} all closures, and the roads that the drawing of route can show */
+function selectNearShapes(route, layers) {
   const [origin] = route.parts[0];
   const reach = 2 * route.parts.flat().reduce((largest, position) => Math.max(largest, Math.hypot(...projectPosition(origin, position))), MIN_EXTENT_METRES);
-  return shapes.filter(({ isBlocked, parts }) => isBlocked || parts.some((part) => {
-    const points = part.map((position) => projectPosition(origin, position));
-    return [0, 1].every((axis) => points.some((point) => point[axis] >= -reach) && points.some((point) => point[axis] <= reach));
-  }));
+  const shapes = layers.flatMap(({ closures }) => closures);
+  for (const { coordinates, starts, getName } of layers.flatMap(({ tables }) => tables)) {
+    for (let section = 0; section < starts.length - 1; section++) {
+      const part = [];
+      for (let index = starts[section]; index < starts[section + 1]; index += 2) part.push([coordinates[index], coordinates[index + 1]]);
+      const points = part.map((position) => projectPosition(origin, position));
+      if ([0, 1].every((axis) => points.some((point) => point[axis] >= -reach) && points.some((point) => point[axis] <= reach))) {
+        shapes.push({ kind: "line", parts: [part], name: getName(section), isRoad: true, isBlocked: false });
+      }
+    }
+  }
+  return shapes;
 }
 
 /** @param {Shape} route @param {Shape[]} shapes @returns {SVGElement} */
@@ -94,22 +96,25 @@ function drawMap(route, shapes) {
   return map;
 }
 
-/** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {Shape[]} shapes empty if unknown @returns {Element[]} */
-export function createRoute(output, properties, stem, shapes) {
+/** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {Layer[]} layers empty if unknown
+ * @param {string} [time] of the job, which tells the files of one trip apart @returns {Element[]} */
+export function createRoute(output, properties, stem, layers, time) {
   const [route] = readShapes(output);
-  const nearShapes = selectNearShapes(route, shapes);
+  const nearShapes = selectNearShapes(route, layers);
+  const fileName = `${stem}-route${time ? `-${time.replace(/[-:]/g, "")}` : ""}`;
+  const trackName = [stem, time, `closures: ${(properties.closures_version ?? "none").replace("sha256:", "").slice(0, 8)}`].filter(Boolean).join(", ");
   const track = route.parts.map((part) => part.map(([longitude, latitude]) => ({ latitude, longitude })));
   const offsets = `The road is ${formatDistance(properties.start_offset_m)} from your start, and ${formatDistance(properties.end_offset_m)} from your destination.`;
-  const legend = shapes.length > 0 ? "Red is flooded or blocked." : "This browser does not have the map, so it shows no roads or floods.";
+  const legend = layers.length > 0 ? "Red is flooded or blocked." : "This browser does not have the map, so it shows no roads or floods.";
   return [
     createElement("h3", `${formatDistance(properties.distance_m)} from A to B${properties.profile ? ` (${properties.profile})` : ""}`),
     ...(properties.road_notes ? [createElement("p", `Notes on these roads: ${properties.road_notes}`, "notice warning")] : []),
     drawMap(route, nearShapes),
     createElement("p", `${legend} ${offsets}`, "hint"),
-    ...(shapes.length > 0 ? [createTable(["Road", "Distance"], listRoads(route, nearShapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
+    ...(layers.length > 0 ? [createTable(["Road", "Distance"], listRoads(route, nearShapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
     createContainer("div", "controls", [
-      createDownload("Download GPX", `${stem}-route`, "gpx", () => [formatGpx(stem, [], track)]),
-      createDownload("GeoJSON", `${stem}-route`, "geojson", () => [output]),
+      createDownload("Download GPX", fileName, "gpx", () => [formatGpx(trackName, [], track)]),
+      createDownload("GeoJSON", fileName, "geojson", () => [output]),
     ]),
   ];
 }

@@ -1,10 +1,11 @@
-// The files that are published for all jobs: choosing them, publishing one and reading one.
-import { generateId, requestJson, sendBlob, sendRequest } from "./api.js";
+// The files that are published for all jobs: choosing them and publishing one.
+import { generateId, requestJson, sendBlob } from "./api.js";
 import { createContainer, createElement, getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { describeSender, formatSize } from "./format.js";
 import { isRecent, MAX_AGE_MS } from "./freshness.js";
+import { rewordMapError } from "./trip.js";
 
-/** @typedef {{name: string, kind: string, role: string, digest: string, size: number, version: number, origin?: import("./api.js").JobOrigin, notices?: string[]}} SharedFile */
+/** @typedef {{name: string, kind: string, role: string, digest: string, compiled_digest?: string, size: number, version: number, origin?: import("./api.js").JobOrigin, notices?: string[]}} SharedFile */
 /** @typedef {{name: string, message: string, versions: SharedFile[]}} SharedConflict */
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -82,9 +83,6 @@ export async function refreshSharedFiles() {
   }
 }
 
-/** @param {string} digest @returns {Promise<Blob>} */
-export const readSharedFile = async (digest) => (await sendRequest(`/v1/shared/${digest}`)).blob();
-
 /** @param {SharedFile} file @returns {string} */
 const describeVersion = ({ version, origin }) => `version ${version}${origin ? ` (${describeSender(origin)})` : ""}`;
 
@@ -98,6 +96,9 @@ async function publishFile() {
   if (replaced.length > 0 && !confirm(`${file.name} replaces ${replaced.map(describeVersion).join(" and ")} of ${name}, for everyone.${loss}`)) return;
   const query = new URLSearchParams({ file: file.name, role: getInput("publish-role").value, request_id: publicationId, replaces: "none" });
   for (const { digest } of replaced) query.append("replaces", digest);
+  for (const option of ["ignore", "closes"]) {
+    for (const answer of getInput(`publish-${option}`).value.split("\n").filter((line) => line.trim())) query.append(option, answer.trim());
+  }
   const showFraction = (/** @type {number} */ fraction) => showText("publish-state", `Sending ${file.name}: ${Math.floor(100 * fraction)}%`, "notice");
   /** @type {SharedFile} */
   const { version, notices = [] } = await sendBlob("PUT", `/v1/shared/${name}?${query}`, file, showFraction);
@@ -107,11 +108,11 @@ async function publishFile() {
   } else {
     showText("publish-state", [`${file.name} is published as version ${version} of ${name}`, ...notices].join("; ") + ".", "notice ok");
   }
-  getInput("publish-file").value = "";
+  for (const field of ["file", "ignore", "closes"]) getInput(`publish-${field}`).value = "";
 }
 
 /** @returns {void} */
 export function initializeShared() {
   getElement("publish-form").addEventListener("change", () => (publicationId = generateId()));
-  handleSubmit("publish-form", () => publishFile().catch((error) => showText("publish-state", `Error: ${error.message}`, "notice error")));
+  handleSubmit("publish-form", () => publishFile().catch((error) => showText("publish-state", `Error: ${rewordMapError(error.message)}`, "notice error")));
 }

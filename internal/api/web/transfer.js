@@ -1,6 +1,7 @@
 // One attempt to bring an upload to its result. Every request may be repeated.
 import { ApiError, formatHex, formatIdQuery, requestJson, sendBlob } from "./api.js";
 import { storeUpload } from "./storage.js";
+import { rewordMapError } from "./trip.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -49,7 +50,8 @@ async function describeJob({ id, outcome, origin }) {
   if (sheet) return sheet;
   const job = { id, origin, name: origin?.file };
   if (outcome.kind === "limit_exceeded") return { ...job, state: "failed", reason: `the job exceeded its ${outcome.limit} limit` };
-  if (outcome.exit_code !== 0) return { ...job, state: "failed", reason: `the job exited with code ${outcome.exit_code}: ${outcome.stderr}` };
+  const reason = `the job exited with code ${outcome.exit_code}: ${outcome.stderr}`;
+  if (outcome.exit_code !== 0) return { ...job, state: "failed", reason: outcome.stderr.startsWith(`${ROUTE_PROGRAM}: `) ? rewordMapError(reason) : reason };
   return { ...job, state: "committed" };
 }
 

@@ -73,7 +73,7 @@ export function renderUploads() {
     scrollTarget = undefined;
     if (getElement("photos").hidden) return;
     const photosById = new Map([...uploads].flatMap(({ result, photo }) => (photo ? [[result?.id, photo]] : [])));
-    showPhotos([...photosById.values()]);
+    showPhotos([...photosById.values()], [...uploads].filter(({ program, photo }) => program === PHOTO_PROGRAM && !photo).length);
   });
 }
 

@@ -62,6 +62,14 @@ func (s *Service) GetSet(ctx context.Context, table shared.Table) (*Set, error) 
 	return set, nil
 }
 
+// FindCachedContent returns the bytes of a version that this device has just computed, also while it is cut off.
+func (s *Service) FindCachedContent(version string) (content []byte, isCached bool) {
+	if set, isCached := s.sets.findValue(version); isCached && set.Version == version && len(set.content) > 0 {
+		return set.content, true
+	}
+	return nil, false
+}
+
 // composeContent sets the other fields of set. Every device computes the same bytes.
 func (s *Service) composeContent(ctx context.Context, set *Set) error {
 	layers, err := shared.MapConcurrently(set.Layers, func(file shared.File) ([]byte, error) {

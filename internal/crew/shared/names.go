@@ -5,11 +5,14 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+const recentTableTimeout = 3 * time.Second
 
 // namePattern leaves the keys that start with a slash to other uses of the catalog.
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
@@ -47,6 +50,22 @@ func (s *Service) ReadTable(ctx context.Context) (Table, error) {
 		return Table{}, err
 	}
 	return s.completeTable(ctx, catalog)
+}
+
+// ReadRecentTable is for a display, and may lack the publications of the last seconds. A member with a majority sends no
+// message for it. isOutdated is set if the lookup of any other device has failed, and the table is the last that it had.
+func (s *Service) ReadRecentTable(ctx context.Context) (table Table, isOutdated bool, err error) {
+	status, catalog := s.device.GetStatus(), s.device.GetCatalog()
+	isKnown := catalog.FindEntry(model.CatalogStartKey) != nil
+	if isKnown && status.HasMajority && !status.IsAttached {
+		return makeCompleteTable(catalog), false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recentTableTimeout)
+	defer cancel()
+	if table, err = s.ReadTable(ctx); err != nil && isKnown {
+		return makeCompleteTable(catalog), true, nil
+	}
+	return table, false, err
 }
 
 func (t Table) findVersions(name string) (Versions, error) {
