@@ -46,6 +46,8 @@ type BuiltinProgram struct {
 // BuiltinProgramList is the body of GET /v1/programs.
 type BuiltinProgramList struct {
 	Builtin []BuiltinProgram `json:"builtin"`
+	// Digests has, by name, the digests of each program's module in this and all earlier releases.
+	Digests map[string][]string `json:"digests,omitempty"`
 }
 
 // Submission is a request to run a job.

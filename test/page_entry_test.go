@@ -3,16 +3,19 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -73,7 +76,7 @@ func TestWebPageCountsATypedSheet(t *testing.T) {
 	const formula = `=HYPERLINK("x");<img id=injected>`
 	page.typeEntry("count", "Hilltop", [3]string{"Rice", "1,200", "kg"}, [3]string{formula, "", ""}, [3]string{"rice", "5", "KG"})
 	page.pressButton("Send the count")
-	page.waitForText(".entry-row:nth-child(1)", "Type 1200, or 1.2 if")
+	page.waitForText(".entry-row:nth-child(1)", "Type 1200, or 1,2 if")
 	page.waitForText(".entry-row:nth-child(2)", "Type the quantity")
 	page.waitForText(".entry-row:nth-child(3)", "listed twice")
 	page.checkLayout("entry")
@@ -141,6 +144,24 @@ func TestWebPageCountsEachTypedDeliveryOnce(t *testing.T) {
 	requireItemTotals(t, u, "Rice 1014")
 }
 
+func TestWebPageCountsATypedCountThatEqualsYesterdays(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	_, response := u.requestHTTP("GET", "/v1/today", "")
+	today, err := time.Parse(time.DateOnly, decodeJSON[client.Today](t, response).Day)
+	requireNoError(t, err)
+	for _, day := range []string{today.AddDate(0, 0, -1).Format(time.DateOnly), ""} {
+		page.typeEntry("count", "Hilltop", [3]string{"Rice", "100", "kg"})
+		page.runScript(fmt.Sprintf(`document.querySelector("#entry-day").value = %q`, day))
+		page.runActions(chromedp.SendKeys(selectEntryCell(1, "quantity"), "\r"))
+		page.waitForCondition(`document.activeElement.name === "unit"`)
+		page.addCard(chromedp.Click("#entry-submit"))
+		page.waitForState("Counted for " + cmp.Or(day, today.Format(time.DateOnly)))
+	}
+	requireItemTotals(t, u, "Rice 100")
+}
+
 func TestWebPageQueuesATypedSheetWhileCutOff(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"member", "attached"} {
@@ -194,6 +215,9 @@ func TestWebPageRepairsRejectedRowsFromAnotherDevice(t *testing.T) {
 	page.pressButton("Count it with these changes")
 	page.waitForText("#sum-questions .state", `"fifty" is not an exact number`)
 	page.pressButton("Repair the rows")
+	page.typeText(".repair [name=quantity]", "1.250")
+	page.pressButton("Count it with these changes")
+	page.waitForText(".questions", "Type 1250, or 1.25 if")
 	page.typeText(".repair [name=quantity]", "50,5")
 	page.pressButton("Count it with these changes")
 	page.waitForText("#sum-state", "is complete")
@@ -212,6 +236,33 @@ func TestWebPageCorrectsASheetFromTheSum(t *testing.T) {
 	page.waitForState("ounted for")
 	page.waitForText(newestCard+" .origin", "delivery")
 	requireItemTotals(t, u, "Rice 30")
+}
+
+func TestWebPageReturnsToAnEarlierCorrection(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	page.submitFile("stock.csv", "", formatSheet("Hilltop", 1))
+	for _, quantity := range []int{2, 3, 2} {
+		page.waitForState("Counted for")
+		page.addCard(chromedp.SetUploadFiles(newestCard+" [type=file]", []string{writeFile(t, t.TempDir(), "stock.csv", formatSheet("Hilltop", quantity))}))
+	}
+	page.waitForState("ounted for")
+	requireItemTotals(t, u, "Rice 2")
+}
+
+func TestWebPageTakesNoOtherProgramForTally(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	module, err := programs.Load("tally")
+	requireNoError(t, err)
+	const customSection = "\x00\x05\x04copy"
+	directory := t.TempDir()
+	u.runCeres(0, "run", writeFile(t, directory, "copy.wasm", string(module)+customSection), writeFile(t, directory, "a.csv", formatSheet("Hilltop", 1)), "--id", "own")
+	page := openPage(t, u)
+	page.addCard(chromedp.SendKeys("#lookup-id", "own\r"))
+	page.waitForState("Committed.")
+	page.waitForText(newestCard, "Download")
 }
 
 func TestSumAsksAboutAnItemThatQualifiesAnotherSheets(t *testing.T) {

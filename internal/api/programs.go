@@ -8,16 +8,18 @@ import (
 	"cepheid.example/ceres/internal/programs"
 )
 
-var listBuiltinPrograms = sync.OnceValue(func() (builtins []client.BuiltinProgram) {
+var listBuiltinPrograms = sync.OnceValue(func() client.BuiltinProgramList {
+	list := client.BuiltinProgramList{Digests: map[string][]string{}}
 	for _, program := range programs.List() {
 		module, _ := programs.Load(program.Name) // it is embedded
-		builtins = append(builtins, client.BuiltinProgram{Name: program.Name, Description: program.Description, Size: len(module)})
+		list.Digests[program.Name] = programs.ListDigests(program.Name)
+		list.Builtin = append(list.Builtin, client.BuiltinProgram{Name: program.Name, Description: program.Description, Size: len(module)})
 	}
-	return builtins
+	return list
 })
 
 func listPrograms(writer http.ResponseWriter, _ request) error {
-	return writeJSON(writer, http.StatusOK, client.BuiltinProgramList{Builtin: listBuiltinPrograms()})
+	return writeJSON(writer, http.StatusOK, listBuiltinPrograms())
 }
 
 func (s *Server) postProgram(writer http.ResponseWriter, request request) error {

@@ -399,6 +399,10 @@ class Endpoints:
         body = encode_json({"id": secrets.token_hex(8), **decision})
         return self._request_json(models.SiteDecision, Request("POST", "/v1/site-decisions", body=body))
 
+    def list_names(self) -> models.Names:
+        """Lists the sites, items and units of recent sheets."""
+        return self._request_json(models.Names, Request("GET", "/v1/names"))
+
     def get_today(self) -> models.Today:
         return self._request_json(models.Today, Request("GET", "/v1/today"))
 

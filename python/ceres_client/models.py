@@ -42,6 +42,8 @@ class BuiltinProgram(TypedDict):
 
 class BuiltinProgramList(TypedDict):
     builtin: list[BuiltinProgram]
+    digests: NotRequired[dict[str, list[str]]]
+    """By name, the digests of each program's module in this and all earlier releases."""
 
 
 class Choice(TypedDict):

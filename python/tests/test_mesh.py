@@ -142,6 +142,7 @@ class MeshTest(unittest.TestCase):
 
         first = self.client.send_sheet(format_sheet("Camp 7", 100), name="stock.csv")
         self.assertEqual((first["state"], first["day"]), ("counted", self.client.get_today()["day"]))
+        self.assertIn("Camp 7", self.reader.list_names()["sites"])
         self.assertTrue(self.reader.send_sheet(format_sheet("Camp 7", 100))["repeated"])
         second = self.client.send_sheet(format_sheet("Camp 7", 20), name="recount.csv")
         self.assertEqual(self.reader.get_sheet(second["id"])["question"], "same_site")

@@ -53,7 +53,7 @@ export function createButton(label, handle) {
 export function ignoreSecondTaps() {
   let isAfterSubmit = false;
   document.addEventListener("click", (event) => {
-    if (event.detail <= 1) isAfterSubmit = event.target instanceof HTMLButtonElement && event.target.type === "submit" && event.target.form !== null;
+    if (event.detail <= 1) isAfterSubmit = event.target instanceof Element && event.target.matches("form .primary");
     else if (isAfterSubmit) {
       event.preventDefault();
       event.stopPropagation();

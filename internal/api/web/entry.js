@@ -1,8 +1,9 @@
 // The form in which a person types a count or a delivery. It becomes a CSV sheet, and is sent like a file.
 import { generateId } from "./api.js";
-import { createButton, createContainer, createElement, getElement, getInput, handleSubmit, setText, showText } from "./dom.js";
+import { createButton, createContainer, createElement, getElement, getInput, setText, showText } from "./dom.js";
 import { formatCsv } from "./download.js";
 import { addNames, createField, foldName, getUsualUnit, isNewSite, readStored, refreshNames, writeStored } from "./names.js";
+import { checkQuantity, normalizeQuantity } from "./quantity.js";
 import { getSubmissionDay, loadToday } from "./today.js";
 import { SHEET_PROGRAM } from "./transfer.js";
 import { addUpload } from "./uploads.js";
@@ -23,7 +24,6 @@ const TOKEN_LENGTH = 12;
 // The limit of tally.
 const MAX_NAME_SIZE = 200;
 const EMPTY_ROW = { item: "", quantity: "", unit: "" };
-const DIGIT_ZEROS = [0x660, 0x6f0, 0x966, 0x9e6, 0x1040, 0xff10];
 
 /** @type {Pick<Entry, "token" | "target">} */
 let current = { token: "" };
@@ -110,26 +110,10 @@ function clearEntry() {
   saveDraft();
 }
 
-/** @param {string} text @returns {string} text with ASCII digits and a decimal point */
-const normalizeQuantity = (text) => text.replace(/[,٫]/g, ".").replace(/\p{Nd}/gu, (digit) => {
-  const zero = DIGIT_ZEROS.find((code) => digit.charCodeAt(0) >= code && digit.charCodeAt(0) <= code + 9);
-  return zero ? String(digit.charCodeAt(0) - zero) : digit;
-});
-
 /** @param {string} name @param {string} noun @returns {string} what is wrong with name, or "" */
 function checkName(name, noun) {
   if (!/[\p{L}\p{N}]/u.test(name)) return `Name the ${noun}.`;
   return new Blob([name]).size >= MAX_NAME_SIZE ? `The name of the ${noun} is too long.` : "";
-}
-
-/** @param {string} text @returns {string} what is wrong with the quantity, or "" */
-function checkQuantity(text) {
-  const quantity = normalizeQuantity(text);
-  if (quantity === "") return "Type the quantity, or remove this item. Type 0 if none is left.";
-  if (/^[1-9]\d{0,2}\.\d{3}$/.test(quantity)) {
-    return `${text} can be read in two ways. Type ${quantity.replace(".", "")}, or ${quantity.endsWith("0") ? Number(quantity) : `${quantity}0`} if it has decimals.`;
-  }
-  return /^\d{1,12}(\.\d{1,6})?$/.test(quantity) ? "" : "Type only a number, such as 1200 or 12.5.";
 }
 
 /** Shows each problem beside its field.
@@ -207,7 +191,7 @@ export function initializeEntry() {
   getDetails().addEventListener("toggle", () => getDetails().open && Promise.all([refreshNames(), loadToday()]).then(showFields));
   getDetails().open = readEntry().rows.some(isFilled);
   getElement("entry-form").addEventListener("input", saveDraft);
-  // A phone's Enter key would send half of a count.
+  // The form has no submit button, with which a phone's Enter key would send half of a count.
   getElement("entry-form").addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement)) return;
     event.preventDefault();
@@ -220,5 +204,5 @@ export function initializeEntry() {
     saveDraft();
   });
   getElement("entry-clear").addEventListener("click", () => (!readEntry().rows.some(isFilled) || confirm("Discard the rows that you are typing?")) && clearEntry());
-  handleSubmit("entry-form", submitEntry);
+  getElement("entry-submit").addEventListener("click", submitEntry);
 }

@@ -6,7 +6,7 @@ import { formatLimit, programSizes } from "./limits.js";
 import { copySelection, initializeShared, isListCurrent, listConflictingMaps, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
 import { getSubmissionDay, loadToday } from "./today.js";
-import { PHOTO_PROGRAM, ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
+import { builtinDigests, PHOTO_PROGRAM, ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 import { initializeTrip, readTrip } from "./trip.js";
 import { addUpload, restoreUploads } from "./uploads.js";
 
@@ -146,8 +146,9 @@ async function findJobs(query) {
   }
 }
 
-/** @param {{builtin: {name: string, description: string, size: number}[]}} programs @returns {void} */
-export function initializeJobs({ builtin }) {
+/** @param {{builtin: {name: string, description: string, size: number}[], digests: Record<string, string[]>}} programs @returns {void} */
+export function initializeJobs({ builtin, digests }) {
+  Object.assign(builtinDigests, digests);
   for (const { name, size } of builtin) {
     builtinNames.add(name);
     programSizes.set(name, size);

@@ -7,6 +7,7 @@ import { createMapWarning, loadMaps } from "./maps.js";
 import { createPhoto } from "./photos.js";
 import { createRoute } from "./route.js";
 import { formatQuantity } from "./sheet.js";
+import { builtinDigests, PHOTO_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -50,7 +51,7 @@ async function createOutput(upload, { id, name, totals, reason = "" }) {
     const [warning, layers] = await Promise.all([createMapWarning(spec), loadMaps(spec, upload.content).catch(console.error)]);
     return [warning, ...createRoute(text, route, stem, layers ?? [], origin?.time)];
   }
-  if (object?.water_fraction !== undefined) {
+  if (object && builtinDigests[PHOTO_PROGRAM].includes(spec.program)) {
     return [...createPhoto(upload.photo ?? { name: stem, scores: object }), createDownload("Download JSON", `${stem}-triage`, "json", () => [output])];
   }
   const stderr = outcome?.stderr ?? "";

@@ -1,10 +1,11 @@
 // The form that repairs the rows of a sheet that tally has rejected.
 import { createButton, createContainer, createElement, setText } from "./dom.js";
 import { createField, refreshNames } from "./names.js";
+import { checkMark } from "./quantity.js";
 
 /** @typedef {{number: number, problem: string, key: string, cells: {title: string, role?: string, text: string}[]}} RejectedRow */
 
-/** @param {RejectedRow} row @returns {{element: HTMLElement, listAnswers: () => string[]}} */
+/** @param {RejectedRow} row @returns {{element: HTMLElement, listAnswers: () => string[], checkCells: () => string}} */
 function createRowRepair({ number, problem, key, cells }) {
   const fields = cells.map(({ title, role = "", text }) => createField(title, role, text));
   const inputs = fields.map((field) => /** @type {HTMLInputElement} */ (field.control));
@@ -16,7 +17,9 @@ function createRowRepair({ number, problem, key, cells }) {
   ]);
   // An empty value would withdraw the answer, so a space empties a cell.
   const listChanges = () => inputs.flatMap(({ value }, index) => (value === cells[index].text ? [] : [`${key}:${index + 1}=${value || " "}`]));
-  return { element, listAnswers: () => (skip.checked ? [`${key}=skip`] : listChanges()) };
+  // The file's other rows would decide what a typed 1.250 means, and the person does not see them.
+  const checkCells = () => inputs.map(({ name, value, disabled }, index) => (name === "quantity" && !disabled && value !== cells[index].text ? checkMark(value) : "")).join("");
+  return { element, checkCells, listAnswers: () => (skip.checked ? [`${key}=skip`] : listChanges()) };
 }
 
 /** @param {RejectedRow[]} rows @param {(answers: string[]) => void} send @returns {HTMLElement[]} */
@@ -26,8 +29,9 @@ export function createRepairs(rows, send) {
   const error = Object.assign(createElement("p", "", "notice error"), { hidden: true, role: "alert" });
   const button = createButton("Count it with these changes", () => {
     const answers = repairs.flatMap(({ listAnswers }) => listAnswers());
-    setText(error, answers.length > 0 ? "" : "Change a cell, or leave out a row.");
-    if (answers.length > 0) send(answers);
+    const problem = answers.length > 0 ? repairs.map(({ checkCells }) => checkCells()).find(Boolean) : "Change a cell, or leave out a row.";
+    setText(error, problem ?? "");
+    if (!problem) send(answers);
   });
   return [...repairs.map(({ element }) => element), error, createContainer("div", "controls", [Object.assign(button, { className: "primary" })])];
 }

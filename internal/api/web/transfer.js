@@ -10,7 +10,8 @@ import { rewordMapError } from "./trip.js";
 export const SHEET_PROGRAM = "tally";
 export const ROUTE_PROGRAM = "route";
 export const PHOTO_PROGRAM = "triage";
-const SHEET_HEADER = "site,item,quantity,unit\n";
+/** @type {Record<string, string[]>} by name, of all releases; another program may write the same output */
+export const builtinDigests = {};
 // Short, so that the next file is sent while this one runs.
 const SUBMIT_WAIT = "300ms";
 const READ_WAIT = "2s";
@@ -43,11 +44,9 @@ export const decideSheet = ({ id, decision_count: decisionCount = 0 }, action, p
 
 /** Returns a job's state in the form of a sheet's.
  * @param {Job} job @returns {Promise<Sheet>} */
-async function describeJob({ id, outcome, origin }) {
+async function describeJob({ id, spec, outcome, origin }) {
   if (!outcome) return { id, state: "pending" };
-  const mayBeSheet = outcome.stderr.startsWith(`${SHEET_PROGRAM}: `) || atob(outcome.output ?? "").startsWith(SHEET_HEADER) || id.startsWith(`${SHEET_PROGRAM}/`);
-  const sheet = mayBeSheet ? await getSheet(id).catch(ignoreNotFound) : undefined; // another program may write the same header
-  if (sheet) return sheet;
+  if (builtinDigests[SHEET_PROGRAM].includes(spec.program) || id.startsWith(`${SHEET_PROGRAM}/`)) return getSheet(id);
   const job = { id, origin, name: origin?.file };
   if (outcome.kind === "limit_exceeded") return { ...job, state: "failed", reason: `the job exceeded its ${outcome.limit} limit` };
   const reason = `the job exited with code ${outcome.exit_code}: ${outcome.stderr}`;
