@@ -77,6 +77,8 @@ type Config struct {
 	CompileCacheDirectory string
 	// EmulateLink shapes outgoing mesh traffic, in the syntax of --emulate-link.
 	EmulateLink string
+	// MaxMemberCount replaces the 5,000 members beyond which this device tells a joiner without a Role to attach. It is for tests.
+	MaxMemberCount int
 	// EmulatesFaultyWorker flips one bit of each input of up to 32 KiB that the device runs. It is for tests.
 	EmulatesFaultyWorker bool
 	// AllowFaultInjection enables [client.Client.SetDropFilter].
@@ -123,6 +125,7 @@ func Start(config Config) (*Node, error) {
 		DisablePortMapping:    config.DisablePortMapping,
 		Workers:               config.Workers,
 		EmulateLink:           config.EmulateLink,
+		MaxMemberCount:        config.MaxMemberCount,
 		EmulatesFaultyWorker:  config.EmulatesFaultyWorker,
 		IsMoved:               config.IsMoved,
 		DiskBudget:            config.DiskBudget,

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
@@ -103,4 +104,35 @@ func TestRevocationAndInviteReplacementShutOutAttachedDevices(t *testing.T) {
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	makeUser(t, members[2]).runCeres(0, "role", "attached", "--timeout", "2m")
 	commitJobs(t, members[2].GetEndpoint().Client, "former/", 3)
+}
+
+func TestStatusNamesTheMembersThatWereOffLastNight(t *testing.T) {
+	t.Parallel()
+	// The night is eight times --stable-after.
+	cluster, members, _ := startAttachedMesh(t, harness.Config{NodeCount: 5, NodeArguments: []string{"--stable-after", "1s"}}, 0)
+	time.Sleep(3 * time.Second)
+	harness.KillNodes(members[2:])
+	waitUntil(t, "the mesh has stopped", func() bool { return !makeUser(t, members[0]).getStatus().HasMajority })
+	time.Sleep(9 * time.Second)
+	requireNoError(t, cluster.StartNodes(t.Context(), members[2:]))
+	waitUntil(t, "a member that stayed on advises", func() bool { return hasProblem(t, members[0], "night_majority") })
+	requireContains(t, makeUser(t, members[0]).runCeres(0, "doctor").stdout, members[4].GetDeviceID()[:8], "ceres role attached")
+}
+
+func TestJoinerAttachesToAMeshWithEnoughMembers(t *testing.T) {
+	t.Parallel()
+	cluster, members, _ := startAttachedMesh(t, harness.Config{NodeCount: 2, NodeArguments: []string{"--max-members", "2"}}, 0)
+	headquarters, joiner := makeUser(t, members[0]), user{t: t, dataDirectory: t.TempDir()}
+	epoch := headquarters.getStatus().Epoch
+	arguments := []string{"--listen", "127.0.0.1:0", "--no-discovery", "--peer", members[1].Address, "--invite-file", cluster.GetInviteFile()}
+	stopJoiner := joiner.startNode(arguments...)
+	requireEqual(t, joiner.getStatus().Role, client.RoleAttached)
+	requireEqual(t, headquarters.getStatus().Epoch, epoch)
+	joiner.withStdin("text").runCeres(0, "run", "checksum", "-")
+	requireContains(t, stopJoiner(), "attaches instead")
+
+	joiner.startNode(arguments...)
+	joiner.runCeres(0, "role", "member")
+	user{t: t, dataDirectory: t.TempDir()}.startNode(append(arguments, "--role", "member")...)
+	waitUntil(t, "both chosen members have joined", func() bool { return headquarters.getStatus().MemberCount == 4 })
 }

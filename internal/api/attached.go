@@ -66,7 +66,7 @@ func diagnoseAttachment(status *node.Status) []client.Problem {
 		return nil // diagnoseUpgrade names the cause.
 	case proxy == nil:
 		problem.Code, problem.Cause = "no_proxy", "this attached device reaches no member, so it saves and reads nothing: "+status.JoinError
-		problem.Remedy = "bring it in range of a running member, to which it needs a direct path; across routers, or with --no-discovery, " +
+		problem.Remedy = "bring it in range of a running member; across routers, or with --no-discovery, " +
 			"start the node with --peer HOST:PORT" + remedyQueue
 	case !status.HasMajority:
 		problem.Code = "no_majority"

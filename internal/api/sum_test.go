@@ -20,3 +20,5 @@ func (*fakeDevice) IsGuest() bool { return false }
 func (*fakeDevice) ReplaceDeviceID() error { return node.ErrClosed }
 
 func (*fakeDevice) IsAttached() bool { return false }
+
+func (*fakeDevice) GetRoleEvidence() node.RoleEvidence { return node.RoleEvidence{} }

@@ -20,7 +20,7 @@ import (
 type nodeCommand struct {
 	dataDirectoryFlag
 	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on the first start of a device or of a copied data directory, and harmless later."`
-	Role            string        `env:"CERES_ROLE" placeholder:"ROLE" help:"member or attached; needed on the first start only. An attached device stores no jobs and does not count toward the majority, so it may be switched off at any time. The default is member, unless the invite admits only attached devices."`
+	Role            string        `env:"CERES_ROLE" placeholder:"ROLE" help:"member or attached; needed on the first start only. An attached device stores no jobs and does not count toward the majority, so it may be switched off at any time. The default is member, unless the invite admits only attached devices or the mesh has 5,000 members."`
 	Listen          string        `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of mesh traffic, as HOST:PORT. The same TCP port serves devices whose network blocks UDP."`
 	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
@@ -40,6 +40,7 @@ type nodeCommand struct {
 	EmulateLink     string        `env:"CERES_EMULATE_LINK" placeholder:"SPEC" help:"For tests: shape all outgoing mesh traffic, for example delay=25ms,jitter=5ms,loss=1%,rate=20mbit."`
 	FaultInjection  bool          `env:"CERES_FAULT_INJECTION" hidden:"" help:"For tests: serve the drop filter endpoint."`
 	FaultyWorker    bool          `name:"emulate-faulty-worker" hidden:"" help:"For tests: flip one bit of each small input that this device runs."`
+	MaxMembers      int           `hidden:"" help:"For tests: the number of members beyond which a joiner attaches."`
 	CPUProfile      string        `env:"CERES_CPU_PROFILE" type:"path" hidden:"" help:"Write a CPU profile to this file."`
 }
 
@@ -128,6 +129,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		IsMoved:               c.Moved,
 		CompileCacheDirectory: c.CompileCacheDir,
 		EmulateLink:           c.EmulateLink,
+		MaxMemberCount:        c.MaxMembers,
 		EmulatesFaultyWorker:  c.FaultyWorker,
 		AllowFaultInjection:   c.FaultInjection || c.EmulateLink != "",
 		CPUProfilePath:        c.CPUProfile,

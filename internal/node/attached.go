@@ -31,12 +31,12 @@ type attachment struct {
 	*driver
 	client *proxy.Client
 	// policy has the RetainedKeys only in admissionPolicy. search, proxyDevice and renewalToken belong to the goroutine of client.Run.
-	policy, admissionPolicy atomic.Pointer[model.Policy]
-	policyDigest            atomic.Uint64
-	policyChanged           signal
-	search                  *discovery.Service
-	proxyDevice             model.DeviceID
-	renewalToken            string
+	policy, admissionPolicy  atomic.Pointer[model.Policy]
+	policyDigest             atomic.Uint64
+	policyChanged, slowCalls signal
+	search                   *discovery.Service
+	proxyDevice              model.DeviceID
+	renewalToken             string
 	// measuredOffer is nil without workers. runCount counts the calls of runForMember.
 	measuredOffer atomic.Pointer[model.WorkerOffer]
 	ownJobSlots   chan struct{}
@@ -57,7 +57,7 @@ type ProxyStatus struct {
 func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 	d := &driver{node: n, blobAdded: newSignal(), diskPressure: newSignal()}
 	d.context, d.cancel = context.WithCancelCause(n.context)
-	a := &attachment{driver: d, policyChanged: newSignal()}
+	a := &attachment{driver: d, policyChanged: newSignal(), slowCalls: newSignal()}
 	d.attachment = a
 	defer func() {
 		if err != nil {
@@ -103,6 +103,7 @@ func (n *Node) startAttachedDriver(isCloned bool) (err error) {
 		a.setSearching(false)
 	})
 	d.goroutines.Go(a.runPolicyUpdates)
+	d.goroutines.Go(a.runPathChecks)
 	d.goroutines.Go(d.runCollector)
 	n.driver.Store(d)
 	return nil

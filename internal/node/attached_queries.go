@@ -19,50 +19,50 @@ import (
 const (
 	// respondersQuery is answered by the node itself. A member objects to it if it has responders.
 	respondersQuery = "\x00attached responders"
-	// responderLifetime outlasts one lost keepalive.
-	responderLifetime = 45 * time.Second
-	// maxResponderCount keeps a member's result within maxInlineResponseSize.
-	maxResponderCount = 2048
+	// pingLifetime outlasts one lost keepalive.
+	pingLifetime = 45 * time.Second
+	// maxPingTableSize keeps a member's result within maxInlineResponseSize.
+	maxPingTableSize = 2048
 	// maxConcurrentQueries bounds the calls of one query on one device, and attachedQueryTimeout their total time.
 	maxConcurrentQueries = 256
 	attachedQueryTimeout = 10 * time.Second
 )
 
-type responder struct {
+type pingEntry struct {
 	peer     *model.Peer
 	pingedAt time.Time
 }
 
-// responderTable holds the attached devices that have lately told this member that they answer queries.
-type responderTable struct {
-	mutex      sync.Mutex
-	responders map[model.DeviceID]responder
+// pingTable holds the attached devices whose latest ping has shown some property, such as that they answer queries.
+type pingTable struct {
+	mutex   sync.Mutex
+	entries map[model.DeviceID]pingEntry
 }
 
-func (t *responderTable) recordPing(from *model.Peer, answersQueries bool) {
+func (t *pingTable) recordPing(from *model.Peer, isListed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.responders, from.Device)
-	if len(t.responders) >= maxResponderCount {
+	delete(t.entries, from.Device)
+	if len(t.entries) >= maxPingTableSize {
 		t.deleteExpired()
 	}
-	if t.responders == nil {
-		t.responders = map[model.DeviceID]responder{}
+	if t.entries == nil {
+		t.entries = map[model.DeviceID]pingEntry{}
 	}
-	if answersQueries && len(t.responders) < maxResponderCount {
-		t.responders[from.Device] = responder{from, time.Now()}
+	if isListed && len(t.entries) < maxPingTableSize {
+		t.entries[from.Device] = pingEntry{from, time.Now()}
 	}
 }
 
-func (t *responderTable) deleteExpired() {
-	maps.DeleteFunc(t.responders, func(_ model.DeviceID, entry responder) bool { return time.Since(entry.pingedAt) > responderLifetime })
+func (t *pingTable) deleteExpired() {
+	maps.DeleteFunc(t.entries, func(_ model.DeviceID, entry pingEntry) bool { return time.Since(entry.pingedAt) > pingLifetime })
 }
 
-func (t *responderTable) listPeers() (peers []*model.Peer) {
+func (t *pingTable) listPeers() (peers []*model.Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.deleteExpired()
-	for _, entry := range t.responders {
+	for _, entry := range t.entries {
 		peers = append(peers, entry.peer)
 	}
 	return peers

@@ -56,6 +56,7 @@ func (a *attachment) forward(ctx context.Context, request wire.ProxyRequest, wai
 	if size := request.Change.CountItems(); size > 0 && len(wire.ProxyRequestFormat.Append(nil, &request)) >= transport.MaxMessageSize/2 {
 		return nil, fmt.Errorf("%w: a change of %d names needs a member", ErrTooLarge, size)
 	}
+	defer time.AfterFunc(slowCallTime, a.slowCalls.notify).Stop()
 	deadline := time.Now().Add(wait)
 	callContext, cancel := a.bindContext(ctx)
 	defer cancel()

@@ -76,6 +76,7 @@ func (a *attachment) runForMember(ctx context.Context, member *model.Peer, job *
 	if workerCount == 0 || runCount > workerCount && job.Origin.Device != a.device.ID {
 		return nil, errWorkersBusy
 	}
+	defer time.AfterFunc(slowCallTime, a.slowCalls.notify).Stop()
 	refs := job.ListBlobs()
 	for _, ref := range refs {
 		context.AfterFunc(ctx, a.blobs.Pin(ref))

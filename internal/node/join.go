@@ -37,6 +37,10 @@ func (m *joinMonitor) getExclusion() error {
 // handleRejection records a refused handshake. A refusal need not
 // be authenticated, so it stops only a device that no member has ever answered.
 func (d *driver) handleRejection(address netip.AddrPort, reason error) {
+	if errors.Is(reason, transport.ErrMeshFull) && d.mayAttach() {
+		d.cancel(reason)
+		return
+	}
 	refusal := fmt.Errorf("%w at %s: %w", ErrJoinRefused, address, reason)
 	if errors.Is(reason, transport.ErrOtherMesh) {
 		refusal = fmt.Errorf("%w; check the invite and the peer address", refusal)

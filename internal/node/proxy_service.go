@@ -56,6 +56,11 @@ func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wi
 	if offer := proxy.SelectOffer(ping, pong); ping.Worker.Speed != 0 {
 		s.loop.post(func() { s.core.OfferWorker(from, offer) })
 	}
+	if ping.RequestsReferrals {
+		proxy.AddReferrals(pong, s.transport.ListContacts())
+	} else { // A search also pings members of other sites.
+		s.node.distantDevices.recordPing(from, !pong.IsNear)
+	}
 	if pong.Policy != nil {
 		pong.RenewalToken = s.renewCertificate(view, from)
 	}

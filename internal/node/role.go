@@ -17,6 +17,23 @@ const (
 	RoleAttached = datadir.RoleAttached
 )
 
+// defaultMaxMemberCount is the size beyond which the cost of views, which grows with the members, slows every job.
+const defaultMaxMemberCount = 5000
+
+// mayAttach reports whether this device is joining for the first time, without a chosen role.
+func (d *driver) mayAttach() bool {
+	return d.attachment == nil && d.node.config.Role == "" && !d.join.hasJoined && d.view.Load() == nil
+}
+
+// attachInstead follows transport.ErrMeshFull.
+func (n *Node) attachInstead() (err error) {
+	if n.role, err = n.directory.ResolveRole(RoleAttached, ""); err != nil {
+		return err
+	}
+	n.logger.Warn("the mesh has enough members, so this device attaches instead; `ceres role member` makes it one anyway")
+	return n.startDriver(false)
+}
+
 // roleChangeError is the cause with which ChangeRole stops a driver.
 type roleChangeError struct {
 	role    Role

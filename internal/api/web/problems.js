@@ -19,6 +19,9 @@ const ADVICE = {
   no_workers: "No device runs jobs now. Files that you send wait, and run once a device that runs jobs is switched on or resumed.",
   paused: "This node is paused, so only other devices run jobs. You can send files as usual.",
   distant_proxy: "This node reaches the mesh through another site, which is slower. You can send files as usual.",
+  site_without_members: "Devices of another site work through this node, which is slower for them. You can send files as usual.",
+  night_majority: "The mesh needs devices that were off last night. Keep them switched on, or tell whoever runs the mesh.",
+  few_members: "The mesh needs more devices that store its jobs. You can send files as usual.",
   catching_up: "This node is catching up. You can send files as usual.",
   merging: "Two parts of the mesh are merging. Keep all devices switched on and in range.",
 };

@@ -31,6 +31,8 @@ type Gate struct {
 	transport       *transport.Transport
 	view            atomic.Pointer[View]
 	hasMajority     atomic.Bool
+	maxMemberCount  atomic.Int64 // 0 is no limit
+	mayAttach       atomic.Bool
 	renewalToken    atomic.Pointer[string]
 }
 
@@ -69,6 +71,16 @@ func (g *Gate) InstallView(view *View) {
 // SetHasMajority sets whether the installed view can commit. Only then do the rejections of this device stop others.
 func (g *Gate) SetHasMajority(hasMajority bool) { g.hasMajority.Store(hasMajority) }
 
+// HasMajority returns the value of SetHasMajority.
+func (g *Gate) HasMajority() bool { return g.hasMajority.Load() }
+
+// SetMemberLimit makes this device refuse a joiner that may attach instead, while the view has maxMemberCount present members.
+// With mayAttach it is such a joiner itself, until its first view. It must precede the first handshake.
+func (g *Gate) SetMemberLimit(maxMemberCount int, mayAttach bool) {
+	g.maxMemberCount.Store(int64(maxMemberCount))
+	g.mayAttach.Store(mayAttach)
+}
+
 // SetRenewalToken sets the result of identity.IssueRenewalToken that this attached device shows in its handshakes.
 func (g *Gate) SetRenewalToken(token string) { g.renewalToken.Store(&token) }
 
@@ -76,6 +88,10 @@ func (g *Gate) SetRenewalToken(token string) { g.renewalToken.Store(&token) }
 func (g *Gate) CheckAdmission(credentials transport.Credentials) error {
 	view := g.view.Load()
 	err := view.checkMemberRights(credentials)
+	if limit := g.maxMemberCount.Load(); err == nil && limit > 0 && int64(len(view.Members)) >= limit &&
+		decodeStatement(credentials.Statement).mayAttach && view.findMember(credentials.Device) == nil {
+		return transport.ErrMeshFull
+	}
 	if g.isAttached || !errors.Is(err, identity.ErrInviteReplaced) {
 		return err
 	}

@@ -14,6 +14,8 @@ type statement struct {
 	epoch                   model.Epoch
 	branchHash              uint64
 	hasMajority, isAttached bool
+	// mayAttach marks a device that has no view yet, and whose role nobody has chosen.
+	mayAttach bool
 	// retainedInstance is identity.Device.RetainedInstance, if the device has another instance by now.
 	retainedInstance uint64
 	// renewalToken, after its size, is that of Gate.SetRenewalToken.
@@ -23,13 +25,14 @@ type statement struct {
 const (
 	flagHasMajority = 1 << iota
 	flagIsAttached
+	flagMayAttach
 )
 
 // GetStatement implements transport.Gatekeeper.
 func (g *Gate) GetStatement() string {
 	history := g.view.Load().History
 	own := statement{maxFeatureLevel: g.maxFeatureLevel, epoch: history.Epoch, hasMajority: g.hasMajority.Load(), isAttached: g.isAttached}
-	own.renewalToken = *g.renewalToken.Load()
+	own.renewalToken, own.mayAttach = *g.renewalToken.Load(), g.mayAttach.Load() && history.Epoch == 0
 	own.branchHash, _ = history.Lineage.GetBranchHash(history.Epoch)
 	if g.device.RetainedInstance != g.device.Instance {
 		own.retainedInstance = g.device.RetainedInstance
@@ -44,6 +47,9 @@ func (s *statement) encode() string {
 	}
 	if s.isAttached {
 		flags |= flagIsAttached
+	}
+	if s.mayAttach {
+		flags |= flagMayAttach
 	}
 	var data []byte
 	for _, value := range []uint64{uint64(s.maxFeatureLevel), uint64(s.epoch), s.branchHash, flags, s.retainedInstance, uint64(len(s.renewalToken))} {
@@ -62,7 +68,7 @@ func decodeStatement(encoded string) statement {
 	level, epoch, branchHash, flags := model.FeatureLevel(decodeNext()), model.Epoch(decodeNext()), decodeNext(), decodeNext()
 	retainedInstance, tokenSize := decodeNext(), decodeNext()
 	token := string(data[:min(tokenSize, uint64(len(data)))])
-	return statement{level, epoch, branchHash, flags&flagHasMajority != 0, flags&flagIsAttached != 0, retainedInstance, token}
+	return statement{level, epoch, branchHash, flags&flagHasMajority != 0, flags&flagIsAttached != 0, flags&flagMayAttach != 0, retainedInstance, token}
 }
 
 // getRetainedID returns the earlier ID of the data directory that holds key, or zero.

@@ -318,3 +318,22 @@ func TestReferralsSpreadARegionOverTheMembersOfEachSite(t *testing.T) {
 		}
 	}
 }
+
+func TestReferralsIncludeTheFewPublicMembers(t *testing.T) {
+	members := []*model.Member{{Peer: model.Peer{Device: model.DeviceID{1}, Address: "192.0.2.1:7420"}}, {Peer: model.Peer{Device: model.DeviceID{2}, Address: "hq.example:7420"}}}
+	for index := range 200 {
+		members = append(members, &model.Member{Peer: model.Peer{Device: model.DeviceID{3, byte(index)}, Address: fmt.Sprintf("10.0.%d.%d:7420", index/20, index%20)}})
+	}
+	// The first device is behind a NAT in a site without members, and the second shares one with 20.
+	for address, expectedCount := range map[string]int{"198.51.100.9:5000": 2, "10.0.1.99:7420": maxReferrals} {
+		pong := &wire.ProxyPong{}
+		referrals, nearCount := SelectReferrals(members, &model.Member{Peer: model.Peer{Device: model.DeviceID{9}, Address: address}})
+		pong.Referrals, pong.NearCount = referrals, uint32(nearCount)
+		AddReferrals(pong, []string{"203.0.113.1:7420"})
+		first := pong.Referrals[:expectedCount]
+		if len(pong.Referrals) != maxReferrals || !slices.Contains(first, members[0].Address) || !slices.Contains(first, members[1].Address) ||
+			!slices.Contains(pong.Referrals, "203.0.113.1:7420") {
+			t.Errorf("%s gets %q; expected both public members among the first %d, and the forwarded port", address, pong.Referrals, expectedCount)
+		}
+	}
+}

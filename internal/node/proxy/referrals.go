@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // The most referrals in the device's site, and in all. Those in other sites remain if the device's own loses its members.
 const (
 	maxNearReferrals = 8
 	maxReferrals     = 16
+	// minOpenReferrals are reserved for public addresses, of which a mesh behind NATs may have only two.
+	minOpenReferrals = 4
 )
 
 // IsNear reports whether member is in the site of device, whose Address is the source of its datagrams.
@@ -31,7 +35,7 @@ func SelectReferrals(members []*model.Member, device *model.Member) (addresses [
 		member *model.Member
 		weight uint64
 	}
-	var near, far []candidate
+	var near, far, open []candidate
 	// A member answers many pings in a morning, so it sorts only the candidates that it may return.
 	insertCandidate := func(best []candidate, added candidate) []candidate {
 		if len(best) == maxReferrals && added.weight >= best[maxReferrals-1].weight {
@@ -51,11 +55,40 @@ func SelectReferrals(members []*model.Member, device *model.Member) (addresses [
 			near = insertCandidate(near, candidate{member, weight})
 		default:
 			far = insertCandidate(far, candidate{member, weight})
+			if (len(open) < maxReferrals || weight < open[maxReferrals-1].weight) && isPublic(member.Address) {
+				open = insertCandidate(open, candidate{member, weight})
+			}
 		}
 	}
 	nearCount = min(len(near), max(maxNearReferrals, maxReferrals-len(far)))
-	for _, selected := range slices.Concat(near[:nearCount], far[:min(len(far), maxReferrals-nearCount)]) {
-		addresses = append(addresses, selected.member.Address)
+	// A device with a public address has crossed a NAT or has none, so it cannot reach the private addresses of other sites.
+	farCount, keptCount := min(len(far), maxReferrals-nearCount), 0
+	if !isPublic(device.Address) {
+		keptCount = max(0, farCount-min(len(open), minOpenReferrals))
+	}
+	for _, selected := range slices.Concat(near[:nearCount], far[:keptCount], open, far[keptCount:]) {
+		if len(addresses) < nearCount+farCount && (len(addresses) < nearCount || !slices.Contains(addresses[nearCount:], selected.member.Address)) {
+			addresses = append(addresses, selected.member.Address)
+		}
 	}
 	return addresses, nearCount
+}
+
+// isPublic takes a host name for public.
+func isPublic(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err != nil || parsed.Addr().IsGlobalUnicast() && !parsed.Addr().IsPrivate()
+}
+
+// AddReferrals puts up to minOpenReferrals addresses that no view lists, such as forwarded ports, in place of the last private ones of other sites.
+func AddReferrals(pong *wire.ProxyPong, addresses []string) {
+	index := len(pong.Referrals) - 1
+	for _, address := range addresses[:min(len(addresses), minOpenReferrals)] {
+		for index >= int(pong.NearCount) && isPublic(pong.Referrals[index]) {
+			index--
+		}
+		if index >= int(pong.NearCount) {
+			pong.Referrals[index] = address
+		}
+	}
 }

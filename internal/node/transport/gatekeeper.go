@@ -20,7 +20,7 @@ type Credentials struct {
 // Gatekeeper decides which certified devices get a session. The transport calls it with its mutex held,
 // so its methods must neither block nor call the transport.
 type Gatekeeper interface {
-	// CheckAdmission returns nil, or the reason for a refusal, for which IsExclusion is true.
+	// CheckAdmission returns nil, or the reason for a refusal, which is ErrMeshFull or one for which IsExclusion is true.
 	CheckAdmission(credentials Credentials) error
 	// GetStatement returns what this device's handshakes tell the peer's Gatekeeper. It is not encrypted.
 	GetStatement() string

@@ -18,6 +18,8 @@ var (
 	ErrOtherMesh    = errors.New("the peer belongs to another mesh")
 	ErrWireVersion  = errors.New("the peer uses another wire version")
 	ErrFeatureLevel = errors.New("the mesh uses a feature level that this release does not support; upgrade this device")
+	// ErrMeshFull tells a joiner to attach instead.
+	ErrMeshFull = errors.New("the mesh has as many members as it can keep in one view")
 	// ErrUnknownReason stands for a code that a later release has added.
 	ErrUnknownReason = errors.New("the peer gave a reason that this release does not know; upgrade this device")
 )
@@ -32,6 +34,7 @@ var rejectionReasons = []error{
 	nil,
 	identity.ErrInviteReplaced,
 	ErrFeatureLevel,
+	ErrMeshFull,
 }
 
 // IsExclusion reports whether the reason of a rejection comes from the peer's Gatekeeper.

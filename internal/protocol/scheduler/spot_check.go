@@ -24,7 +24,7 @@ const (
 )
 
 // runSampler chooses the runs of one worker that are checked: a random share, and the last of any gap that has reached
-// its limit. The limit doubles, so a worker that is always wrong is found within 32 runs, and checks stay near 4% or below (P5).
+// its limit. The limit doubles, so a worker that is always wrong is found within 32 runs, and checks stay at 3.3% or below (P5).
 type runSampler struct{ uncheckedCount, checkCount int }
 
 func (s *Scheduler) obtainSampler(worker model.DeviceID) *runSampler {
