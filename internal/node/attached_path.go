@@ -40,7 +40,8 @@ func (a *attachment) checkPath(member *model.Peer) bool {
 		a.transport.Flush()
 		a.waitForDelay(pathProbeInterval)
 		for _, echo := range a.transport.TakeEchoes() {
-			if smallCount++; echo.Probe == transport.ProbeFullSize {
+			smallCount++
+			if echo.Probe == transport.ProbeFullSize {
 				a.transport.SetSplitting(false)
 				return true
 			}
