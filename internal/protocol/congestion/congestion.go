@@ -43,6 +43,7 @@ type Monitor struct {
 
 	bucket                tokenBucket
 	paths                 pathTable
+	remoteness            remotenessDetector
 	probes                map[uint64]*probe
 	queueDelay, sampledAt time.Duration
 	// idleSampleCount is the number of samples that Env.IdleRoundTrip averages.
@@ -53,9 +54,10 @@ type Monitor struct {
 	reportTimer machine.Timer
 }
 
-// New returns a monitor that limits nothing yet.
-func New(env *machine.Env, rounds *tree.Tree) *Monitor {
+// New returns a monitor that limits nothing yet. setRemote sets Member.IsRemote of this device.
+func New(env *machine.Env, rounds *tree.Tree, setRemote func(bool)) *Monitor {
 	m := &Monitor{env: env, tree: rounds, probes: make(map[uint64]*probe), paths: pathTable{env: env, minimums: make(map[model.DeviceID]pathMinimum)}}
+	m.remoteness = remotenessDetector{env: env, setRemote: setRemote}
 	m.controller = makeController(env, m.announceCut)
 	return m
 }
@@ -172,15 +174,19 @@ func (m *Monitor) sendReport() {
 		// Such a report shows only that the limit binds.
 		weight = max(weight, float64(len(m.env.View.Members))/refusalReporterCount)
 	}
-	if m.leader != nil && m.env.HasMajority() && m.env.Random.Float64()*weight < 1 {
+	// The queue of a remote site is no reason to limit the others.
+	if m.leader != nil && m.env.HasMajority() && !m.env.Self.IsRemote && m.env.Random.Float64()*weight < 1 {
 		report.HasNearMember = m.hasNearMember()
 		report.WeightPercent = uint32(100 * weight)
 		m.env.Send(m.leader, &report)
 	}
 }
 
-// OnViewInstalled forgets the members that have left.
-func (m *Monitor) OnViewInstalled() { m.paths.removeDepartedMembers() }
+// OnViewInstalled forgets the members that have left, and follows the remoteness of this device's site.
+func (m *Monitor) OnViewInstalled() {
+	m.paths.removeDepartedMembers()
+	m.remoteness.onViewInstalled()
+}
 
 // AdoptSignal keeps signal if it is the newest.
 func (m *Monitor) AdoptSignal(signal wire.CongestionSignal) {
@@ -214,6 +220,8 @@ func (m *Monitor) HandleMessage(from *model.Peer, message wire.Message) bool {
 		}
 	case *wire.CongestionNotice:
 		m.handleNotice(message)
+	case *wire.LinkProbe:
+		m.remoteness.handleProbe(from, message)
 	case *wire.PathProbe:
 		m.handleProbe(from, message)
 	default:

@@ -37,7 +37,7 @@ func TestRetriesGainNothing(t *testing.T) {
 		host := &clockHost{}
 		env := &machine.Env{Host: host, Random: rand.New(rand.NewPCG(1, 1))}
 		env.Congestion.RateLimit = encodeRate(limit)
-		monitor, startCount := New(env, nil), 0
+		monitor, startCount := New(env, nil, nil), 0
 		for range requestRate * seconds {
 			host.now += time.Second / time.Duration(requestRate)
 			if monitor.AdmitRequest() {

@@ -38,6 +38,11 @@
 // A device stops sending second copies by itself once its round trips have doubled and grown by 50 ms.
 // After a change of route it resumes within about a minute.
 //
+// # Remote sites
+//
+// Three members of each site compare its link with the other sites' once a minute, and set Member.IsRemote;
+// remoteness.go has the thresholds. A remote member sends the leader no reports.
+//
 // # Under a limit
 //
 //   - No datagram is sent twice to save time.

@@ -14,6 +14,14 @@ func (m *Membership) SetSite(site uint32) {
 	}
 }
 
+// SetRemote changes Member.IsRemote of this process. Its entry in the view follows.
+func (m *Membership) SetRemote(isRemote bool) {
+	if self := *m.env.Self; self.IsRemote != isRemote {
+		self.IsRemote, m.env.Self = isRemote, &self
+		m.joiner.schedulePoll(0)
+	}
+}
+
 func (l *leader) setIsolated(isIsolated bool) {
 	l.env.IsIsolated = isIsolated
 	if isIsolated && l.isLeading && l.amendment == nil {

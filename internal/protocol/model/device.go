@@ -72,7 +72,7 @@ type Member struct {
 	Site uint32
 	// IsSlow ranks the member behind all others for groups, and as leader, relay and poller. It still votes on views.
 	IsSlow bool
-	// IsRemote means that the member is behind a much slower or longer link than most. Fewer than half of the present members are.
+	// IsRemote means that the member is behind a much slower or longer link than most, and so is its site.
 	IsRemote bool
 	// ShardLimit is nil unless the member lacks the disk space for its share of the shards.
 	ShardLimit *ShardLimit

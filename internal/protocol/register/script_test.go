@@ -39,7 +39,7 @@ func newScript(t *testing.T, fieldSize int) *script {
 	s.key = model.HashJobID(s.job.ID)
 	rounds := tree.New(s.Env, nil)
 	s.barriers = barrier.NewClient(s.Env, rounds)
-	s.register = New(s.Env, ledger.New(s.Storage), s.barriers, presence.New(s.Env, s.barriers, rounds), congestion.New(s.Env, rounds))
+	s.register = New(s.Env, ledger.New(s.Storage), s.barriers, presence.New(s.Env, s.barriers, rounds), congestion.New(s.Env, rounds, nil))
 	s.register.Start(s, s)
 	s.Deliver = func(from *model.Peer, envelope wire.Envelope) {
 		if request, isRequest := envelope.Message.(*wire.BarrierRequest); isRequest {

@@ -75,7 +75,7 @@ func TestNewProcessResumesOutputFetches(t *testing.T) {
 	m.runFor(time.Second)
 	m.devices, newcomer.fetches = []*testDevice{newcomer}, nil // Without the founder's queries, only the records show what is missing.
 	newcomer.blobs = founder.blobs[:1:1]
-	register.New(newcomer.env, ledger.New(newcomer.storage), nil, presence.New(newcomer.env, nil, nil), congestion.New(newcomer.env, nil)).Start(newcomer.Repair, newcomer)
+	register.New(newcomer.env, ledger.New(newcomer.storage), nil, presence.New(newcomer.env, nil, nil), congestion.New(newcomer.env, nil, nil)).Start(newcomer.Repair, newcomer)
 	m.runFor(time.Second)
 	if len(newcomer.fetches) != len(ids)-1 {
 		t.Errorf("%d outputs are being fetched; expected %d", len(newcomer.fetches), len(ids)-1)

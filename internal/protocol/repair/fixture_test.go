@@ -102,7 +102,7 @@ func (d *testDevice) startProcess(self model.Peer, view *placement.View) {
 	m := d.mesh
 	env := &machine.Env{Host: d, Storage: d.storage, Tuning: m.tuning, Random: m.random, Logger: slog.New(slog.DiscardHandler), Self: &model.Member{Peer: self}, View: view}
 	records := ledger.New(d.storage)
-	d.register = register.New(env, records, nil, presence.New(env, nil, nil), congestion.New(env, nil))
+	d.register = register.New(env, records, nil, presence.New(env, nil, nil), congestion.New(env, nil, nil))
 	d.Repair = New(env, records, d.register, d.register.Restorer, d)
 	d.register.Start(d.Repair, d)
 }

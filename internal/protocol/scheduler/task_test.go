@@ -45,7 +45,7 @@ func makeScheduler(self model.Member) (*Scheduler, *fakeDriver) {
 		Self: &self, View: placement.BuildView(snapshot, model.ShardCount), IsMember: true, QuorumUntil: time.Hour,
 	}
 	barriers := barrier.NewClient(env, nil)
-	return New(env, register.New(env, ledger.New(driver), barriers, presence.New(env, barriers, nil), congestion.New(env, nil))), driver
+	return New(env, register.New(env, ledger.New(driver), barriers, presence.New(env, barriers, nil), congestion.New(env, nil, nil))), driver
 }
 
 func TestDeclinedJobWaitsForTheUplinkWithoutPolling(t *testing.T) {

@@ -188,6 +188,9 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		if site != nil && c.member.GetSiteID() != site.ID {
 			cost += (backhaulCostFactor - 1) * time.Duration(job.Spec.Input.Size) * machine.ByteTransferTime
 		}
+		if c.member.IsRemote && c.member.GetSiteID() != w.env.Self.GetSiteID() {
+			cost += maxRemoteWait + time.Duration(job.Spec.Input.Size)*maxByteTime
+		}
 		if witness != nil && witness.Device == c.member.Device {
 			cost += witnessPenalty
 		}
