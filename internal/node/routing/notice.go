@@ -56,8 +56,11 @@ func (r *Router) sendNotice(p *path, now time.Duration) {
 			}
 		}
 	}
-	for _, helper := range p.helpers {
-		r.forwardNotice(r.findPeer(helper, now), notice{Header: r.MakeHeader(p.id)})
+	// Each probe uses every second helper, because most checks concern a dead device.
+	for index, helper := range p.helpers {
+		if len(p.helpers) == 1 || (index+p.sentCount)%2 == 1 {
+			r.forwardNotice(r.findPeer(helper, now), notice{Header: r.MakeHeader(p.id)})
+		}
 	}
 }
 

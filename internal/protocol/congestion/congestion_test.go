@@ -22,7 +22,7 @@ func TestIdleDevicesStartLessThanOneJobEach(t *testing.T) {
 	for range deviceCount {
 		env := &machine.Env{Host: &clockHost{now: time.Hour}, Random: random}
 		env.Congestion.RateLimit = encodeRate(float64(expectedCount) / deviceCount)
-		if New(env, nil).AdmitRequest() {
+		if New(env, nil, nil).AdmitRequest() {
 			startCount++
 		}
 	}

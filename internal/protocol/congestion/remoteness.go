@@ -26,8 +26,8 @@ const (
 
 	// A site is distant above twice the other sites' round trip plus distanceMargin.
 	distanceMargin = 200 * time.Millisecond
-	// It is slow above four times their transfer time plus transferMargin. With fast others, that is below about 2 Mbit/s.
-	transferMargin = 70 * time.Millisecond
+	// It is slow above twice their transfer time plus transferMargin. With fast others, that is below about 2 Mbit/s.
+	transferMargin = 100 * time.Millisecond
 	// So many surveys in a row set the flag, at first and once one has passed. A passing queue must not move shards.
 	firstFailureCount, laterFailureCount = 2, 6
 	// remoteHoldTime follows the last survey above half of a margin.
@@ -44,7 +44,7 @@ type linkQuality struct {
 // exceeds reports whether q is worse than usual by more than the margins, divided by divisor.
 func (q linkQuality) exceeds(usual linkQuality, divisor time.Duration) bool {
 	return q.roundTrip > 2*usual.roundTrip+distanceMargin/divisor ||
-		usual.transferTime != 0 && q.transferTime > 4*usual.transferTime+transferMargin/divisor
+		usual.transferTime != 0 && q.transferTime > 2*usual.transferTime+transferMargin/divisor
 }
 
 // remotenessDetector sets Member.IsRemote of this device, which affects only speed. Sites are compared with each

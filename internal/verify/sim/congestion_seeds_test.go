@@ -49,30 +49,34 @@ func TestDeepQueuesKeepTheGoodputOnMostSeeds(t *testing.T) {
 	}
 }
 
-// About half of the seeds fail behind the satellite, and every one with the deep queue.
-func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
-	t.Parallel()
-	const maxSeedCount, maxSlowdown = 20, 1.25
-	for name, testCase := range map[string]struct {
-		burstFactor float64
-		configure   func(*simulation)
-	}{
-		"a site behind a satellite": {8, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
-		"delay without loss":        {16, useDeepQueues},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var violation error
-			for seed := uint64(0); violation == nil && seed < maxSeedCount; seed++ {
-				result := simulateBurst(t, seed, testCase.configure, testCase.burstFactor)
-				before, after := result.BackhaulPhases[1].MedianLatency, result.BackhaulPhases[5].MedianLatency
-				if result.HealthyEvictionCount > 0 || float64(after) > maxSlowdown*float64(before) {
-					violation = fmt.Errorf("seed %d: %d healthy devices were evicted, and p50 is %v; expected none, and about %v", seed, result.HealthyEvictionCount, after, before)
-				}
-			}
-			knownbug.Expect(t, violation)
-		})
+// checkOverloadEnd returns an error unless the mesh is as before once a burst has ended.
+func checkOverloadEnd(t *testing.T, seed uint64, configure func(*simulation), burstFactor float64) error {
+	t.Helper()
+	const maxSlowdown = 1.25
+	result := simulateBurst(t, seed, configure, burstFactor)
+	before, after := result.BackhaulPhases[1].MedianLatency, result.BackhaulPhases[5].MedianLatency
+	if result.HealthyEvictionCount > 0 || float64(after) > maxSlowdown*float64(before) {
+		return fmt.Errorf("seed %d: %d healthy devices were evicted, and p50 is %v; expected none, and about %v", seed, result.HealthyEvictionCount, after, before)
 	}
+	return nil
+}
+
+func TestOverloadBesideASatelliteEndsCleanly(t *testing.T) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
+		if err := checkOverloadEnd(t, seed, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 8); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestKnownBugOverloadBehindDeepQueuesEndsSlowly(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 20
+	var violation error
+	for seed := uint64(0); violation == nil && seed < maxSeedCount; seed++ {
+		violation = checkOverloadEnd(t, seed, useDeepQueues, 16)
+	}
+	knownbug.Expect(t, violation)
 }
 
 // About one seed in eight fails, and each change of the protocol selects others.
