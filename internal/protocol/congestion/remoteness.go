@@ -221,7 +221,8 @@ func (s *survey) computeMedian(getValue func(linkQuality) time.Duration) time.Du
 			values = append(values, value)
 		}
 	}
-	if slices.Sort(values); 2*len(values) < len(s.replies) {
+	slices.Sort(values)
+	if 2*len(values) < len(s.replies) {
 		return 0
 	}
 	return values[len(values)/2]

@@ -88,7 +88,7 @@ func TestSatelliteSiteCostsTheOthersNothing(t *testing.T) {
 			tails = append(tails, getQuantile(s.listLatencies(startTime, s.now), 0.95))
 		})
 	}
-	if t.Log(tails); 10*tails[1] > 12*tails[0] {
+	if 10*tails[1] > 12*tails[0] {
 		t.Errorf("p95 is %v beside a satellite site, and %v without; expected at most 1.2 times that", tails[1], tails[0])
 	}
 }
@@ -131,7 +131,8 @@ func (s *simulation) requireCommitsThrough(devices []*device, timeout time.Durat
 		}
 		submit()
 	}
-	if s.runUntil(history.CommitTimeout, func() bool { return pendingCount == 0 }); s.now-startTime > timeout {
+	s.runUntil(history.CommitTimeout, func() bool { return pendingCount == 0 })
+	if s.now-startTime > timeout {
 		s.fail("no-progress", "the last of %d devices commits after %v; expected at most %v", len(devices), s.now-startTime, timeout)
 	}
 }
