@@ -13,8 +13,7 @@ const (
 type dispatchTransfers struct {
 	// unansweredSize is the sum of dispatch.unansweredSize.
 	unansweredSize int
-	// byteTime is that of the latest Dispatch that was answered without a repetition. It starts at maxByteTime.
-	byteTime time.Duration
+	uploads        *smallUploads
 }
 
 // startTransfer counts the input of the new dispatch d.
@@ -34,8 +33,9 @@ func (q *dispatchTransfers) endTransfer(d *dispatch) {
 
 // recordTransfer takes a sample from d, whose first copy was answered after transferTime more than an idle round trip.
 func (q *dispatchTransfers) recordTransfer(d *dispatch, transferTime time.Duration) {
-	if d.queuedSize >= minDispatchSampleSize {
-		q.byteTime = max(1, min(maxByteTime, transferTime/time.Duration(d.queuedSize)))
+	// A late upload weighs more, because a worker may be on this side of the bottleneck.
+	if d.queuedSize >= minDispatchSampleSize && !q.uploads.isSaturated() {
+		q.uploads.uplink.recordTransfer(int64(d.queuedSize), transferTime)
 	}
 }
 
@@ -44,5 +44,5 @@ func (q *dispatchTransfers) estimateDeliveryTime(d *dispatch) time.Duration {
 	if d.unansweredSize == 0 || q.unansweredSize < minDispatchSampleSize {
 		return 0
 	}
-	return min(maxSmallOutputWait, dispatchTimeMargin*time.Duration(q.unansweredSize)*min(maxByteTime, q.byteTime<<d.unansweredCount))
+	return min(maxSmallOutputWait, dispatchTimeMargin*time.Duration(q.unansweredSize)*min(maxByteTime, q.uploads.uplink.boundByteTime<<d.unansweredCount))
 }

@@ -41,7 +41,8 @@
 //	executor.go, run_time.go, contention.go   this device's queue, run times and cores
 //	workers.go, speed.go, programs.go         other workers' load, speed and compiled programs
 //	deadline.go, share.go, concurrency.go     the limits of admission
-//	upload.go, small_uploads.go               the uplink, with an upload_queue.go for each size of payloads
+//	uplink.go                                 the estimate of the uplink
+//	upload.go, small_uploads.go               its users, with an upload_queue.go for each size of payloads
 //	dispatch_budget.go                        the share of the uplink that wasted dispatches may use
 //	dispatch_timeout.go                       the time that dispatched inputs queue on the uplink
 //	capacity.go                               the workers and links that saved jobs can rely on

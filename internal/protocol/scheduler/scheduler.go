@@ -45,6 +45,7 @@ type Scheduler struct {
 	workers      workerTable
 	admission    admission
 	concurrency  concurrencyLimiter
+	uplink       uplink
 	uploads      largeUploads
 	smallUploads smallUploads
 }
@@ -59,13 +60,13 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 			runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32),
 			maxOutputSizes: make(map[model.Digest]uint32), reruns: rerunQueue{served: make(map[rerunKey]*servedRerun)},
 		},
-		concurrency:  makeConcurrencyLimiter(env, jobs),
-		uploads:      largeUploads{byteTime: machine.ByteTransferTime, lastByteTime: maxByteTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
-		smallUploads: smallUploads{byteTime: maxByteTime},
+		concurrency: makeConcurrencyLimiter(env, jobs),
+		uploads:     largeUploads{outputDeadlines: make(map[model.JobKey]time.Duration)},
+		uplink:      makeUplink(),
 	}
-	s.dispatchTransfers.byteTime = maxByteTime
-	s.uploads.uploadQueue = uploadQueue{env: env, limiter: &s.uploads}
-	s.smallUploads.uploadQueue = uploadQueue{env: env, limiter: &s.smallUploads}
+	s.dispatchTransfers.uploads = &s.smallUploads
+	s.uploads.uploadQueue = uploadQueue{env: env, uplink: &s.uplink, limiter: &s.uploads}
+	s.smallUploads.uploadQueue = uploadQueue{env: env, uplink: &s.uplink, limiter: &s.smallUploads}
 	s.workers = workerTable{env: env, executor: &s.executor, pausedUntil: make(map[model.DeviceID]time.Duration)}
 	return s
 }

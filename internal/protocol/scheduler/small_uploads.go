@@ -16,8 +16,6 @@ const (
 	roundTripsPerReceiver = 2
 	// minSmallWindowSize may always be active. It takes smallUploadDelay at 1 Mbit/s.
 	minSmallWindowSize = 64 << 10
-	// maxSmallByteTime bounds the estimate at a sixteenth of 1 Mbit/s.
-	maxSmallByteTime = 16 * maxByteTime
 	// maxSmallOutputBacklog is like maxOutputBacklog. Both kinds of outputs may wait at once.
 	maxSmallOutputBacklog = 15 * time.Second
 	// maxSmallOutputWait is the backlog above which no unsaved job starts. It outlasts the interval of task.checkAssignment.
@@ -28,12 +26,10 @@ const (
 // end before any congestion control converges, so only as many are active as the groups confirm within getTargetTime.
 type smallUploads struct {
 	uploadQueue
-	// byteTime is an upper bound of the time per byte, because the samples include latency. It starts at maxByteTime.
-	byteTime time.Duration
 	// saturatedUntil is uplinkTestLifetime after the latest upload that exceeded getTargetTime.
 	saturatedUntil time.Duration
 	// probeSize exceeds by one upload the active size that was confirmed within getTargetTime, or is 0 after a late upload.
-	// byteTime alone would never admit a second upload while the latency of one is above half of that time.
+	// The estimate alone would never admit a second upload while the latency of one is above half of that time.
 	probeSize int64
 }
 
@@ -64,23 +60,22 @@ func (q *smallUploads) getTargetTime() time.Duration {
 }
 
 func (q *smallUploads) getMaxActiveSize() int64 {
-	return max(minSmallWindowSize, q.probeSize, int64(q.getTargetTime()/q.byteTime))
+	return max(minSmallWindowSize, q.probeSize, int64(q.getTargetTime()/q.uplink.boundByteTime))
 }
 
 // getUploadTimeout allows for every member of a group starting as many uploads at once.
 func (q *smallUploads) getUploadTimeout() time.Duration {
-	return max(minUploadTimeout, q.getTargetTime()) + min(maxSmallOutputBacklog, time.Duration(int64(q.env.View.GroupSize)*q.activeSize)*q.byteTime)
+	return max(minUploadTimeout, q.getTargetTime()) + min(maxSmallOutputBacklog, time.Duration(int64(q.env.View.GroupSize)*q.activeSize)*q.uplink.boundByteTime)
 }
 
-// recordUpload lets an upload within getTargetTime only lower byteTime: its duration may be all latency.
 func (q *smallUploads) recordUpload(u *upload) {
 	elapsed := q.env.Now() - u.startedAt
 	if elapsed <= q.getTargetTime() {
-		q.byteTime = max(1, min(q.byteTime, elapsed/time.Duration(u.initialActiveSize)))
+		q.uplink.recordBound(u.initialActiveSize, elapsed)
 		q.probeSize = max(q.probeSize, u.initialActiveSize+int64(u.size))
 		return
 	}
-	q.byteTime = max(1, min(maxSmallByteTime, elapsed/time.Duration(max(u.initialActiveSize, q.activeSize))))
+	q.uplink.recordTransfer(max(u.initialActiveSize, q.activeSize), elapsed)
 	q.saturatedUntil, q.probeSize = q.env.Now()+uplinkTestLifetime, 0
 }
 
@@ -101,10 +96,10 @@ func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Durati
 
 // estimateByteTime takes the uplink for at least a field link until an upload has been late, so that a first burst is not refused.
 func (q *smallUploads) estimateByteTime() time.Duration {
-	if !q.isSaturated() && q.byteTime <= maxByteTime {
-		return min(q.byteTime, machine.ByteTransferTime)
+	if !q.isSaturated() && q.uplink.boundByteTime <= maxByteTime {
+		return min(q.uplink.boundByteTime, machine.ByteTransferTime)
 	}
-	return q.byteTime
+	return q.uplink.boundByteTime
 }
 
 // estimateDeliveryTime returns how long a message with a payload of size bytes queues behind the active uploads, up to
@@ -113,14 +108,14 @@ func (q *smallUploads) estimateDeliveryTime(size int) time.Duration {
 	if size < minCountedPayloadSize || !q.isSaturated() {
 		return 0
 	}
-	return min(maxSmallOutputWait, time.Duration(q.activeSize+q.overdueSize+int64(size))*q.byteTime)
+	return min(maxSmallOutputWait, time.Duration(q.activeSize+q.overdueSize+int64(size))*q.uplink.boundByteTime)
 }
 
 // canUploadSmallOutputs reports whether outputCount further outputs of size bytes would reach their groups within maxSmallOutputBacklog.
 func (s *Scheduler) canUploadSmallOutputs(size uint32, outputCount int64) bool {
 	q := &s.smallUploads
 	backlog := q.getBacklogSize() + outputCount*int64(q.computeSentSize(size))
-	backlogTime, latency := time.Duration(backlog)*q.byteTime, time.Duration(0)
+	backlogTime, latency := time.Duration(backlog)*q.uplink.boundByteTime, time.Duration(0)
 	if !q.isSaturated() && len(q.waiting) == 0 {
 		latency = min(backlogTime, q.getChainDelay()) // Other workers share the links, but do not multiply their latency.
 	}

@@ -14,8 +14,6 @@ const (
 	// plus minUploadTimeout, so that one unreachable group does not stall the queue.
 	uploadTimeoutFactor = 2
 	minUploadTimeout    = 2 * time.Second
-	// maxByteTime bounds the estimate at about 1 Mbit/s.
-	maxByteTime = 8 * time.Microsecond
 	// A device saves at most maxUntestedOutputs jobs with large outputs unless one has ended within
 	// uplinkTestLifetime, because all workers behind its backhaul may receive such jobs at once.
 	maxUntestedOutputs = 2
@@ -25,10 +23,6 @@ const (
 // largeUploads orders the large inputs and outputs that originate on this device.
 type largeUploads struct {
 	uploadQueue
-	// byteTime is the smoothed time per byte from the start of an upload to its confirmation.
-	byteTime time.Duration
-	// lastByteTime is that of the latest upload alone, or maxByteTime before the first. Only it justifies saving a job.
-	lastByteTime time.Duration
 	// outputDeadlines holds the time by which a field link would have carried each unconfirmed large output.
 	outputDeadlines map[model.JobKey]time.Duration
 	// wasOutputLate means that the latest output to end had missed its deadline.
@@ -44,7 +38,7 @@ func (q *largeUploads) trackOutput(key model.JobKey) {
 }
 
 // hasOverdueOutput reports whether an unconfirmed output is late, or follows a late one. It then waits at a bottleneck,
-// such as a backhaul that other workers fill too. byteTime would show that only when many more jobs have been saved.
+// such as a backhaul that other workers fill too. The estimate would show that only when many more jobs have been saved.
 func (q *largeUploads) hasOverdueOutput() bool {
 	for _, deadline := range q.outputDeadlines {
 		if q.wasOutputLate || deadline < q.env.Now() {
@@ -55,7 +49,7 @@ func (q *largeUploads) hasOverdueOutput() bool {
 }
 
 func (q *largeUploads) estimateTime(size int64) time.Duration {
-	return time.Duration(size) * q.byteTime
+	return time.Duration(size) * q.uplink.meanByteTime
 }
 
 // estimateWait returns the time until a new upload of size bytes would start.
@@ -73,10 +67,7 @@ func (q *largeUploads) getUploadTimeout() time.Duration {
 }
 
 func (q *largeUploads) recordUpload(u *upload) {
-	elapsed := q.env.Now() - u.startedAt
-	sample := elapsed / time.Duration(q.activeSize+q.overdueSize)
-	q.byteTime = max(1, min(maxByteTime, q.byteTime+(sample-q.byteTime)/4))
-	q.lastByteTime = elapsed / time.Duration(u.size)
+	q.uplink.recordLargeTransfer(int64(u.size), q.activeSize+q.overdueSize, q.env.Now()-u.startedAt)
 }
 
 func (q *largeUploads) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
@@ -123,7 +114,7 @@ func (t *task) canUploadOutputInTime() bool {
 		return q.estimateTime(model.MaxOutputSize+memberCount*(q.getBacklogSize()+savedCount*model.MaxOutputSize)) <= maxOutputBacklog
 	}
 	backlog := q.getBacklogSize() - int64(t.outputUpload.size) + (savedCount+1)*int64(size)
-	return time.Duration(backlog*s.workers.countWorkersPerLink())*q.lastByteTime <= maxOutputBacklog
+	return time.Duration(backlog*s.workers.countWorkersPerLink())*q.uplink.boundByteTime <= maxOutputBacklog
 }
 
 // isAtOutputLimit reports whether this device takes no further saved job with a large output, because its backhaul may be full.

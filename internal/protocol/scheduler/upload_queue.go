@@ -44,6 +44,7 @@ type uploadLimiter interface {
 // uploadQueue orders the payloads of one size class that originate on this device.
 type uploadQueue struct {
 	env                     *machine.Env
+	uplink                  *uplink
 	limiter                 uploadLimiter
 	waiting                 []*upload
 	activeSize, waitingSize int64
