@@ -141,7 +141,9 @@ type Decision struct {
 // SheetOptions name a sheet, and hold the sender's answers to each [Question].
 type SheetOptions struct {
 	Name string `json:"name,omitempty"` // of the file
-	Day  string `json:"day,omitempty"`  // YYYY-MM-DD; the default is today
+	// ModifiedMillis is the file's modification time in Unix milliseconds, or 0. An equal delivery with another one is asked about.
+	ModifiedMillis int64  `json:"modified_ms,omitempty"`
+	Day            string `json:"day,omitempty"` // YYYY-MM-DD; the default is today
 	// Replaces makes the sheet a correction of this job, on that job's day.
 	Replaces string `json:"replaces,omitempty"`
 	// IsDelivery makes the sheet add to the other deliveries of its sites, if their waybill numbers differ and its quantities are not titled as stock.
@@ -183,7 +185,7 @@ type Today struct {
 	RemainingMillis int64 `json:"remaining_ms,omitempty"`
 }
 
-// SendSheet counts a sheet once, however often it is sent. A delivery under another Name is asked about.
+// SendSheet counts a sheet once, however often it is sent. A delivery with another Name or ModifiedMillis is asked about.
 // After an error that [IsRetryable], repeat the call on any node, with the same SubmittedOn and Token.
 func (c *Client) SendSheet(ctx context.Context, submission SheetSubmission) (*Sheet, error) {
 	return c.postSheet(ctx, submission, false)
@@ -203,6 +205,9 @@ func (c *Client) postSheet(ctx context.Context, submission SheetSubmission, isQu
 	}
 	if submission.IsDelayed {
 		query.Set("delayed", "true")
+	}
+	if submission.ModifiedMillis != 0 {
+		query.Set("modified_ms", strconv.FormatInt(submission.ModifiedMillis, 10))
 	}
 	if submission.Token != "" {
 		query.Set("token", submission.Token)

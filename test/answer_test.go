@@ -15,7 +15,6 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // formatSwahiliSheet has goodQuantity kg of rice that is "good", and 900 kg that is "rotten".
@@ -161,7 +160,7 @@ func TestUndatedRunningLogIsAskedAbout(t *testing.T) {
 	requireContains(t, stderr, "it repeats the deliveries of "+reversedID)
 }
 
-func TestKnownBugChangedUndatedLogCountsItsEarlierRowsAgain(t *testing.T) {
+func TestChangedUndatedLogIsAskedAbout(t *testing.T) {
 	t.Parallel()
 	const earlierRows = "site,item,quantity,unit\nHilltop,Water,300,l\nHilltop,Rice,70,kg\n"
 	longLog := earlierRows
@@ -169,20 +168,22 @@ func TestKnownBugChangedUndatedLogCountsItsEarlierRowsAgain(t *testing.T) {
 		longLog += fmt.Sprintf("Hilltop,Kit %d,5,pcs\n", index)
 	}
 	for name, log := range map[string]string{
-		"a changed row": strings.Replace(earlierRows, "70", "75", 1) + "Hilltop,Oil,5,l\n",
-		"51 new rows":   longLog,
+		"a changed row":  strings.Replace(earlierRows, "70", "75", 1) + "Hilltop,Oil,5,l\n",
+		"51 new rows":    longLog,
+		"no equal total": strings.Replace(earlierRows, "70", "75", 1) + "Hilltop,Water,100,l\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := startSingleNode(t)
 			today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, u.runCeres(5, "sum", "--json").stdout).Day)
 			requireNoError(t, err)
 			u.sendFile(0, "log.csv", earlierRows, "submit", "tally", "--add", "--day", today.AddDate(0, 0, -1).Format(time.DateOnly))
-			u.sendFile(0, "log.csv", log, "submit", "tally", "--add")
-			var violation error
-			if result := u.runProgram(executable, "sum"); result.exitCode == 0 && strings.Contains(result.stdout, "Water") {
-				violation = fmt.Errorf("today's sum has yesterday's water: %.200q; expected a question", result.stdout)
+			if name == "no equal total" { // tally asks about the two rows of water first
+				id, _ := u.sendFile(3, "log.csv", log, "submit", "tally", "--add")
+				u.runCeres(0, "answer", id, "--answer=file:rows=add")
+			} else {
+				u.sendFile(0, "log.csv", log, "submit", "tally", "--add")
 			}
-			knownbug.Expect(t, violation)
+			requireContains(t, u.runCeres(7, "sum").stderr, "it repeats the deliveries of")
 		})
 	}
 }

@@ -4,8 +4,10 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -180,4 +182,20 @@ func TestWebPageCountsASecondEqualDelivery(t *testing.T) {
 	page.pressButton("It adds to that one")
 	page.waitForState("Counted for")
 	u.requireSum(0, "1000")
+}
+
+func TestWebPageAsksAboutAnEqualDeliveryThatWasSavedAgain(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	path := writeFile(t, t.TempDir(), "delivery.csv", formatSheet("Clinic", 500))
+	submitDelivery := func(expectedState string) {
+		page.runScript(`document.querySelector("#delivery").checked = true`)
+		page.addCard(chromedp.SetUploadFiles("#input", []string{path}), chromedp.Click("#submit"))
+		page.waitForState(expectedState)
+	}
+	u.runCeres(0, "submit", "tally", "--add", path)
+	submitDelivery("Already counted for")
+	requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Second)))
+	submitDelivery("there already is a delivery")
 }

@@ -84,7 +84,7 @@ const newestCard = "#uploads > :first-child"
 func (b browser) submitFile(name, id, content string) {
 	b.t.Helper()
 	b.addCard(
-		chromedp.SetUploadFiles("#input", []string{writeFile(b.t, b.t.TempDir(), name, content)}),
+		chromedp.SetUploadFiles("#input", []string{writeUnchangedFile(b.t, name, content)}),
 		chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void (document.querySelector("#job-id").value = %q)`, id)),
 		chromedp.Click("#submit"),
 	)

@@ -40,7 +40,7 @@ func (u user) requireSum(expectedExitCode int, expectedQuantity string, argument
 // sendFile runs a command whose last argument is a new file, and returns the ID on its first line.
 func (u user) sendFile(expectedExitCode int, name, content string, arguments ...string) (string, commandResult) {
 	u.t.Helper()
-	output := u.runCeres(expectedExitCode, append(arguments, writeFile(u.t, u.t.TempDir(), name, content))...)
+	output := u.runCeres(expectedExitCode, append(arguments, writeUnchangedFile(u.t, name, content))...)
 	id, _, _ := strings.Cut(output.stdout, "\t")
 	return id, output
 }

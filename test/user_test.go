@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
@@ -29,6 +30,14 @@ func writeFile(t *testing.T, directory, name, content string) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
 	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// writeUnchangedFile gives every file one modification time, so that equal calls stand for one file that is sent again.
+func writeUnchangedFile(t *testing.T, name, content string) string {
+	t.Helper()
+	path := writeFile(t, t.TempDir(), name, content)
+	requireNoError(t, os.Chtimes(path, time.Time{}, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)))
 	return path
 }
 

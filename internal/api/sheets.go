@@ -41,6 +41,11 @@ func parseSheetOptions(query url.Values) (options client.SheetOptions, isQueued 
 			return options, false, err
 		}
 	}
+	if text := query.Get("modified_ms"); text != "" {
+		if options.ModifiedMillis, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return options, false, newError(client.CodeInvalidRequest, "parameter modified_ms is %q; expected Unix milliseconds", text)
+		}
+	}
 	if options.Day != "" {
 		err = sheet.CheckDay(options.Day)
 	}

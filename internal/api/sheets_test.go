@@ -23,7 +23,7 @@ func TestSumReportsFailedShardsAndQueuedSheets(t *testing.T) {
 
 func TestInvalidSheetRequests(t *testing.T) {
 	f := newFixture(t)
-	for _, query := range []string{"day=8.1.2027", "day=2027-02-30&queue=true", "again=yes", "token=short", "submitted_on=today", "wait=soon", "replaces=%zz", "replaces=%ff", "name=" + strings.Repeat("x", 1025)} {
+	for _, query := range []string{"day=8.1.2027", "day=2027-02-30&queue=true", "again=yes", "modified_ms=1.5", "token=short", "submitted_on=today", "wait=soon", "replaces=%zz", "replaces=%ff", "name=" + strings.Repeat("x", 1025)} {
 		f.sendRequest("POST", "/v1/sheets?"+query, "", 400)
 	}
 	f.sendRequest("POST", "/v1/sheets?replaces=missing", "", 404)

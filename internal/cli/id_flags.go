@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 
 	"cepheid.example/ceres/client"
@@ -47,7 +48,11 @@ func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
 	if f.Add && name != "" && filepath.IsLocal(path) { // equal deliveries may differ only in their directories
 		name = filepath.ToSlash(filepath.Clean(path))
 	}
-	return client.SheetOptions{Name: name, Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
+	options := client.SheetOptions{Name: name, Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
+	if info, err := os.Stat(path); err == nil && name != "" && info.Mode().IsRegular() {
+		options.ModifiedMillis = info.ModTime().UnixMilli()
+	}
+	return options
 }
 
 func (f *idFlags) makeJobID(session *session, program client.Program, input []byte, parameters *client.Parameters) string {

@@ -308,6 +308,7 @@ class SheetOptions(TypedDict):
     confirm_day: NotRequired[bool]
     day: NotRequired[str]
     delayed: NotRequired[bool]
+    modified_ms: NotRequired[int]
     name: NotRequired[str]
     other_sites: NotRequired[bool]
     replaces: NotRequired[str]

@@ -67,6 +67,7 @@ async function sendContent(upload, isQueued, onProgress) {
     const query = new URLSearchParams({
       name: upload.name, wait: READ_WAIT, queue: String(isQueued), delayed, submitted_on: upload.submittedOn ?? "", token: upload.token ?? "", ...upload.answers,
     });
+    if (upload.content instanceof File) query.set("modified_ms", String(upload.content.lastModified));
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;

@@ -145,3 +145,14 @@ func keepFirstDay(today client.Today, firstDay string) client.Today {
 	today.Day = firstDay
 	return today
 }
+
+// checkQueueTime returns a doubt if the clock has been set since the draft was queued, and by its present setting that was on another date.
+func (s *Service) checkQueueTime(draft *Draft) string {
+	elapsed, isKnown := s.config.ReadUptime().Subtract(draft.Uptime)
+	queued := draft.Event.Time
+	actual := s.getTimeInKnownZone().Add(-elapsed).In(queued.Location())
+	if !isKnown || actual.Sub(queued).Abs() <= maxClockSkew || formatDate(actual) == formatDate(queued) {
+		return ""
+	}
+	return fmt.Sprintf("it was queued when the node's clock said %s, but that has since been set, and it was %s", formatDate(queued), formatDate(actual))
+}

@@ -10,6 +10,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/node/uptime"
 )
 
 // Draft is a sheet whose job is not saved yet. An outbox stores it, so its JSON names never change.
@@ -21,6 +22,8 @@ type Draft struct {
 	CountsAgain bool `json:"again,omitempty"`
 	// IsConverted means that an earlier release has queued it, and printed ID, which another sheet may have.
 	IsConverted bool `json:"converted,omitempty"`
+	// Uptime is that of Event.Time, and shows whether the clock has been set since.
+	Uptime uptime.Reading `json:"uptime,omitzero"`
 }
 
 // makeDraft takes an empty day for a correction.
@@ -31,8 +34,9 @@ func (s *Service) makeDraft(submission *client.SheetSubmission, day string) (Dra
 	status := s.device.GetStatus()
 	return Draft{ID: id, NamesDay: submission.Day != "", CountsAgain: options.CountsAgain, Event: resolver.Event{
 		Action: resolver.ActionSend, Sheet: options.Replaces, Day: GetDay(id), IsWhole: options.ChangesSites, IsDelivery: options.IsDelivery,
-		IsSeparate: options.IsSeparate, Name: trimName(options.Name), Fingerprint: computeFingerprint(submission.Content),
-		Time: s.getTime().Truncate(time.Microsecond), Device: FormatDevice(status.Device), DeviceName: status.DeviceName,
+		IsSeparate: options.IsSeparate, Name: trimName(options.Name), ModifiedMillis: options.ModifiedMillis,
+		Fingerprint: computeFingerprint(submission.Content),
+		Time:        s.getTime().Truncate(time.Microsecond), Device: FormatDevice(status.Device), DeviceName: status.DeviceName,
 	}}, err
 }
 
@@ -46,6 +50,7 @@ func trimName(name string) string {
 func (s *Service) MakeDraft(submission client.SheetSubmission) (Draft, *client.Sheet, error) {
 	today := keepFirstDay(s.GuessToday(), submission.SubmittedOn)
 	draft, err := s.makeDraft(&submission, cmp.Or(submission.Day, today.Day))
+	draft.Uptime = s.config.ReadUptime()
 	switch {
 	case submission.Replaces != "":
 	case submission.Day == "":
@@ -59,7 +64,7 @@ func (s *Service) MakeDraft(submission client.SheetSubmission) (Draft, *client.S
 // GetOptions returns the options with which the draft was made.
 func (d *Draft) GetOptions() client.SheetOptions {
 	options := client.SheetOptions{
-		Name: d.Event.Name, Replaces: d.Event.Sheet, IsDelivery: d.Event.IsDelivery, IsSeparate: d.Event.IsSeparate,
+		Name: d.Event.Name, ModifiedMillis: d.Event.ModifiedMillis, Replaces: d.Event.Sheet, IsDelivery: d.Event.IsDelivery, IsSeparate: d.Event.IsSeparate,
 		CountsAgain: d.CountsAgain, ChangesSites: d.Event.IsWhole, ConfirmsDay: d.NamesDay,
 	}
 	if d.NamesDay {
@@ -78,7 +83,7 @@ func (s *Service) SendDraft(ctx context.Context, draft Draft, content []byte, wa
 	if err == nil && r.Event.Sheet == "" && !r.NamesDay && r.Event.Reason == "" {
 		var today client.Today
 		today, err = s.GetToday(ctx)
-		r.Event.Reason = keepFirstDay(today, r.Event.Day).Doubt
+		r.Event.Reason = cmp.Or(keepFirstDay(today, r.Event.Day).Doubt, s.checkQueueTime(&draft))
 	}
 	var target *snapshot
 	if err == nil {

@@ -17,6 +17,7 @@ import (
 	"cepheid.example/ceres/internal/crew/event/eventtest"
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/node/uptime"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -40,6 +41,9 @@ type testNode struct {
 	statePath       string
 	offset          atomic.Int64 // from firstNoon
 	hasUnsentSheets atomic.Bool
+	// clockError is the part of offset by which the clock was set.
+	clockError time.Duration
+	bootCount  int
 }
 
 func newTestNode(t testing.TB, mesh *sheettest.Mesh, ticks *atomic.Int64) *testNode {
@@ -51,6 +55,8 @@ func newTestNode(t testing.TB, mesh *sheettest.Mesh, ticks *atomic.Int64) *testN
 func (n *testNode) restart(ticks *atomic.Int64) {
 	n.Service = NewService(n.device, Config{StatePath: n.statePath, HasUnsentSheets: n.hasUnsentSheets.Load, GetTime: func() time.Time {
 		return firstNoon.Add(time.Duration(n.offset.Load()) + time.Duration(ticks.Add(1))*time.Millisecond)
+	}, ReadUptime: func() uptime.Reading {
+		return uptime.Reading{BootID: fmt.Sprint(n.bootCount), Elapsed: time.Duration(n.offset.Load()) - n.clockError}
 	}})
 	n.tally = fakeTally
 }
@@ -217,6 +223,12 @@ func (s *script) changeMesh(verb, first string, rest []string) {
 		for _, n := range map[string][]*testNode{"time": s.nodes, "clock": {s.node}}[verb] {
 			n.offset.Store(int64(moment.Sub(firstNoon)))
 		}
+	case "set_clock": // by a duration, while no time passes
+		change, _ := time.ParseDuration(first)
+		s.node.offset.Add(int64(change))
+		s.node.clockError += change
+	case "reboot":
+		s.node.bootCount++
 	case "on":
 		s.node = s.nodes[number]
 	case "cut", "heal":
@@ -300,11 +312,12 @@ func (s *script) makeSubmission(totals string, flags []string) client.SheetSubmi
 	if values["crlf"] != "" {
 		content = "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")
 	}
+	modifiedMillis, _ := strconv.ParseInt(values["modified"], 10, 64)
 	if values["token"] == "none" {
 		values["token"] = ""
 	}
 	return client.SheetSubmission{Content: []byte(content), SubmittedOn: values["submitted_on"], Token: values["token"], SheetOptions: client.SheetOptions{
-		Name: values["name"], Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
+		Name: values["name"], ModifiedMillis: modifiedMillis, Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
 		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "", IsDelayed: values["delayed"] != "",
 	}}
 }

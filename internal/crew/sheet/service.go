@@ -16,6 +16,7 @@ import (
 	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/timezone"
+	"cepheid.example/ceres/internal/node/uptime"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	HasUnsentSheets func() bool
 	// GetTime returns the local time. The default is the system's clock in its current time zone.
 	GetTime func() time.Time
+	// ReadUptime defaults to uptime.Read.
+	ReadUptime func() uptime.Reading
 }
 
 // Service is safe for concurrent use.
@@ -78,6 +81,9 @@ type Service struct {
 
 // NewService returns a service that reads sheets with the built-in tally, and makes it answer the queries of other devices.
 func NewService(device Device, config Config) *Service {
+	if config.ReadUptime == nil {
+		config.ReadUptime = uptime.Read
+	}
 	s := &Service{
 		Templates: template.NewService(device), config: config, device: device, events: event.NewStore(device),
 		tally: event.NewProgram(func() ([]byte, error) { return programs.Load(ProgramName) }), wakeups: make(chan struct{}, 1),
@@ -176,11 +182,54 @@ func (s *Service) Run(ctx context.Context) {
 				s.storeSummaries(ctx)
 			})
 		}
-		select {
-		case <-time.After(min(delay, computeRemainingTime(s.getTimeInKnownZone())+retryInterval)):
-		case <-s.wakeups:
-		case <-ctx.Done():
+		if !s.waitForWork(ctx, min(delay, computeRemainingTime(s.getTimeInKnownZone())+retryInterval)) {
 			return
 		}
 	}
+}
+
+// waitForWork returns false if ctx has ended. A sender stops waiting as soon as it may have been absent, because a person may have accepted that.
+func (s *Service) waitForWork(ctx context.Context, timeout time.Duration) bool {
+	var ticks <-chan time.Time
+	if s.sender.get().IsAwaited {
+		ticks = time.Tick(retryInterval)
+	}
+	deadline, before := time.After(timeout), s.readConnection()
+	for {
+		select {
+		case <-ticks:
+			previous := before
+			if before = s.readConnection(); before.mayHaveMissedSum(previous) {
+				s.sender.wasQueried.Store(true)
+				return true
+			}
+		case <-deadline:
+			return true
+		case <-s.wakeups:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// connection is how a device reaches the mesh at one time.
+type connection struct {
+	time        time.Time
+	hasMajority bool
+	proxy       model.DeviceID
+}
+
+func (s *Service) readConnection() connection {
+	status := s.device.GetStatus()
+	// Round strips the monotonic reading, which stops during a suspension.
+	current := connection{time: s.getTimeInKnownZone().Round(0), hasMajority: status.HasMajority}
+	if status.Proxy != nil {
+		current.proxy = status.Proxy.Device
+	}
+	return current
+}
+
+func (c connection) mayHaveMissedSum(previous connection) bool {
+	return c.time.Sub(previous.time) > 3*retryInterval || c.hasMajority != previous.hasMajority || c.proxy != previous.proxy
 }

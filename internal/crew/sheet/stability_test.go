@@ -91,13 +91,13 @@ func TestEventFieldNamesAreStable(t *testing.T) {
 	expected := resolver.Event{
 		ID: "converted/1", Action: resolver.ActionAsk, Sheet: "a", Others: []string{resolver.AnySheet}, Seen: []string{"b"},
 		Day: "2027-01-08", Token: "c", Request: "d", Question: "e", Reason: "f", IsWhole: true, IsImplicit: true, IsInAdvance: true,
-		Order: 1, Name: "g", Fingerprint: "h", Time: firstNoon, IsDelivery: true, IsSeparate: true, Device: "i", DeviceName: "j",
+		Order: 1, Name: "g", ModifiedMillis: 6, Fingerprint: "h", Time: firstNoon, IsDelivery: true, IsSeparate: true, Device: "i", DeviceName: "j",
 		RecoveryEpoch: 2, IsConverted: true, CopyOf: "k", IsDuplicate: true, Aliases: []string{"l"}, DoubtDays: []string{"2027-01-07"},
 		IsIntent: true, IsRevision: true, Sites: []string{"m"}, Number: 3, HasRefusedFork: true,
 		Absences: []resolver.Absence{{Device: "n", SinceEpoch: 4, Number: 5, SheetsHash: "o"}},
 	}
 	stored := []byte(`{"id":"converted/1","action":"ask","sheet":"a","others":["*"],"seen":["b"],"day":"2027-01-08","token":"c",` +
-		`"request":"d","question":"e","reason":"f","whole":true,"implicit":true,"in_advance":true,"order":1,"name":"g",` +
+		`"request":"d","question":"e","reason":"f","whole":true,"implicit":true,"in_advance":true,"order":1,"name":"g","modified_ms":6,` +
 		`"fingerprint":"h","time":"2027-01-08T12:00:00Z","delivery":true,"separate":true,"device":"i","device_name":"j",` +
 		`"recovery":2,"converted":true,"copy_of":"k","duplicate":true,"aliases":["l"],"doubt_days":["2027-01-07"],` +
 		`"intent":true,"revision":true,"sites":["m"],"number":3,` +

@@ -102,10 +102,11 @@ func (r *Resolution) isCopy(f *file, s *sheet) bool {
 		return false
 	}
 	isMadeDelivery := slices.ContainsFunc(s.files, func(other *file) bool { return other.sent.Sheet != "" && other.isReceived() })
+	hasTotals := slices.ContainsFunc(s.files, func(other *file) bool { return other.State != client.SheetRejected })
 	return slices.ContainsFunc(s.files, func(other *file) bool {
 		_, isNamed := r.findRoot(f, other)
 		return !r.mayBeDelivery(f) || !r.mayBeDelivery(other) && !isMadeDelivery || f.hasOwnID || other.hasOwnID || isNamed ||
-			repeatsSource(f.sent, other.sent) ||
+			repeatsSource(f.sent, other.sent) && (!hasTotals || !isSavedAgain(f.sent, other.sent)) ||
 			len(f.Report.References) > 0 && slices.Equal(f.Report.References, other.Report.References)
 	})
 }
@@ -117,6 +118,11 @@ func repeatsSource(sent, earlier *Event) bool {
 		return !sent.IsSeparate && (earlier.Name == "" || CleanName(sent.Name) == CleanName(earlier.Name))
 	}
 	return !sent.IsSeparate && sent.Name != "" && sent.Name == earlier.Name && sent.Device == earlier.Device
+}
+
+// isSavedAgain reports whether a person has written the file between the two, perhaps for another truck. Browsers round the time.
+func isSavedAgain(sent, earlier *Event) bool {
+	return sent.ModifiedMillis != 0 && earlier.ModifiedMillis != 0 && max(sent.ModifiedMillis-earlier.ModifiedMillis, earlier.ModifiedMillis-sent.ModifiedMillis) > 1
 }
 
 // isAbandoned reports whether s was only ever rejected and is withdrawn, so that its repair f is another sheet.

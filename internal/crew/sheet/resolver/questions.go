@@ -51,7 +51,8 @@ func (r *Resolution) findQuestion(s *sheet, maxOtherCount int) *question {
 	if s.isContested {
 		return makeQuestion(client.QuestionConflict, "one person has withdrawn it while another let it replace a sheet")
 	}
-	asked := cmp.Or(r.findStoredQuestion(s), r.findRepetitionQuestion(s), r.findWithdrawnVersion(s), r.findRemovedEqual(s), r.findReportQuestion(s))
+	asked := cmp.Or(r.findStoredQuestion(s), r.findRepetitionQuestion(s), r.findLogQuestion(s),
+		r.findWithdrawnVersion(s), r.findRemovedEqual(s), r.findReportQuestion(s))
 	if asked != nil {
 		return asked
 	}
@@ -143,6 +144,9 @@ func (r *Resolution) findStoredQuestion(s *sheet) *question {
 // findRepetitionQuestion asks about a stock count only while it is the current version.
 func (r *Resolution) findRepetitionQuestion(s *sheet) *question {
 	return r.findUnanswered(s, func(origin *sheet) (*question, func(*Event) bool) {
+		if moved := r.findMovedRejection(origin); moved != nil {
+			return makeQuestion(client.QuestionOtherDay, "it corrects the same file as "+moved.ID+", which was assigned to another day"), nil
+		}
 		first, hasOnlySameTotals := r.findRepetition(origin)
 		switch {
 		case first == nil || origin != s && (origin.isWithdrawn || !origin.isDelivery && !first.IsReceived):
@@ -159,6 +163,24 @@ func (r *Resolution) findRepetitionQuestion(s *sheet) *question {
 		}
 		return makeQuestion(client.QuestionOtherDay, subject+" was sent as "+first.ID+", and counts on one day unless that is confirmed"), nil
 	})
+}
+
+// findMovedRejection returns a file with the content of the rejected sheet s that was assigned away from the day of s, or nil.
+// Such a file has no totals, and so is no [Evidence].
+func (r *Resolution) findMovedRejection(s *sheet) *file {
+	first := s.files[0]
+	if s.State != client.SheetRejected || first.sent.Fingerprint == "" {
+		return nil
+	}
+	for _, assignment := range r.byAction[ActionAssign] {
+		for _, id := range assignment.Others {
+			if f := r.files[id]; f != nil && f.sheet != s && f.sent.Fingerprint == first.sent.Fingerprint && slices.Contains(f.allDays, s.day) &&
+				(f.day != s.day || f.sheet.isWithdrawn) && !slices.Contains(s.listVersions(), f.sheet) {
+				return f
+			}
+		}
+	}
+	return nil
 }
 
 // findWithdrawnVersion asks if s replaces a withdrawn sheet, unless a person has done that or confirmed it knowing the withdrawal.

@@ -79,10 +79,11 @@ type Resolution struct {
 	byAction map[Action][]*Event
 	undos    map[string]*Event // by the key that they cancel
 	// claims holds the current sheets of each site, in the order of their arrival there.
-	claims    map[siteKey][]claim
-	evidence  map[string][]Evidence
-	daySites  map[string]map[string]SiteSummary
-	siteLists map[string]*siteList // for the days with sheets
+	claims      map[siteKey][]claim
+	evidence    map[string][]Evidence
+	rowEvidence map[uint32][]*Evidence
+	daySites    map[string]map[string]SiteSummary
+	siteLists   map[string]*siteList // for the days with sheets
 }
 
 // Resolve is a pure function of what was added, in any order. prefix is that of a sum by IDs, or empty.

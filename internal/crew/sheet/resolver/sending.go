@@ -133,7 +133,8 @@ func (r *Resolution) MakeAdvanceEvents(id string, answers AdvanceAnswers) (event
 			Action: ActionConfirm, Sheet: s.files[0].ID, Question: string(question), IsInAdvance: true, Others: listNames(others), Seen: r.listSeen(append(others, s)),
 		})
 	}
-	if answers.CountsAgain && isOpen(client.QuestionOtherDay) && r.findRepetitionQuestion(s) != nil {
+	mayRepeatRows := s.isUndatedDelivery() && len(s.files) == 1 // the index lacks single rows
+	if answers.CountsAgain && isOpen(client.QuestionOtherDay) && (mayRepeatRows || r.findRepetitionQuestion(s) != nil) {
 		add(client.QuestionOtherDay, nil)
 	}
 	if !answers.IsSeparate || !isOpen(client.QuestionSameSite) {

@@ -32,6 +32,8 @@ type Evidence struct {
 	IsReceived bool     `json:"received,omitempty"`
 	// LogDigest lets the next sheet of a running log find this one.
 	LogDigest uint32 `json:"log,omitempty"`
+	// RowDigests is a sample of a delivery's rows.
+	RowDigests []uint32 `json:"rows,omitempty"`
 	// LeftDays holds the days in which an assigned sheet has been, and no longer counts.
 	LeftDays []string `json:"left_days,omitempty"`
 	// LacksFingerprint means that only equal totals can show that a sent file repeats it.
@@ -64,6 +66,7 @@ func (s *sheet) makeEvidence() Evidence {
 		evidence.TotalsKey, evidence.LogDigest = shortenKey(s.OutputDigest+"/totals"), s.computeLogDigest()
 	}
 	if evidence.IsReceived && len(s.Sites) > 0 {
+		evidence.RowDigests = s.sampleRows()
 		for _, reference := range s.Report.References { // a waybill's number is unique only for its site
 			evidence.Keys = append(evidence.Keys, shortenKey(s.Sites[0]+"\x00"+reference))
 		}
@@ -74,13 +77,16 @@ func (s *sheet) makeEvidence() Evidence {
 }
 
 func (r *Resolution) addEvidence() {
-	r.evidence = map[string][]Evidence{}
+	r.evidence, r.rowEvidence = map[string][]Evidence{}, map[uint32][]*Evidence{}
 	add := func(evidence Evidence) {
 		if evidence.IsReceived {
 			r.evidence[receivedKeyPrefix+evidence.day] = []Evidence{evidence}
 		}
 		if key := formatLogKey(evidence.LogDigest); evidence.LogDigest != 0 {
 			r.evidence[key] = append(r.evidence[key], evidence)
+		}
+		for _, digest := range evidence.RowDigests {
+			r.rowEvidence[digest] = append(r.rowEvidence[digest], &evidence)
 		}
 		for _, key := range append(slices.Clip(evidence.Keys), evidence.TotalsKey) {
 			if key != "" {
