@@ -153,6 +153,8 @@ type SheetOptions struct {
 	CountsAgain  bool `json:"again,omitempty"`
 	ChangesSites bool `json:"other_sites,omitempty"`
 	ConfirmsDay  bool `json:"confirm_day,omitempty"`
+	// NeedsVerification is as in [Parameters]. The verified totals then count instead of those of an earlier run of the file.
+	NeedsVerification bool `json:"verify,omitempty"`
 	// IsDelayed means that the request has waited in the client. It then overrides no decision, and queues no sheet that was removed from the outbox.
 	IsDelayed bool `json:"delayed,omitempty"`
 }
@@ -202,6 +204,9 @@ func (c *Client) postSheet(ctx context.Context, submission SheetSubmission, isQu
 		"separate": {strconv.FormatBool(submission.IsSeparate)}, "again": {strconv.FormatBool(submission.CountsAgain)},
 		"other_sites": {strconv.FormatBool(submission.ChangesSites)}, "queue": {strconv.FormatBool(isQueued)},
 		"add": {strconv.FormatBool(submission.IsDelivery)}, "confirm_day": {strconv.FormatBool(submission.ConfirmsDay)},
+	}
+	if submission.NeedsVerification {
+		query.Set("verify", "true")
 	}
 	if submission.IsDelayed {
 		query.Set("delayed", "true")

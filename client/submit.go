@@ -61,6 +61,8 @@ type Submission struct {
 	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
 	// It is shortened to end before the context's deadline. An overloaded node refuses a job that would take longer.
 	Wait time.Duration
+	// RequestID, from [GenerateToken], lets [Client.Enqueue] be repeated after its job has run and a shared input was published again.
+	RequestID string
 	// IncludesPhases asks for Job.Phases.
 	IncludesPhases bool
 	// AvoidsStream sends the job in a request of its own, even while the client has a job stream.
@@ -149,6 +151,9 @@ func putSubmission[T any](ctx context.Context, c *Client, collection string, sub
 	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest) + submission.formatQuery()
 	if submission.FileName != "" {
 		path += "&file=" + url.QueryEscape(submission.FileName)
+	}
+	if submission.RequestID != "" {
+		path += "&request_id=" + url.QueryEscape(submission.RequestID)
 	}
 	if wait := submission.computeWait(ctx); wait > 0 {
 		path += "&" + formatWait(wait)

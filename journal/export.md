@@ -23,6 +23,8 @@ Reading records is easy; knowing that there are no others is not. A shard is com
 2. **The open epoch** has no coverage. Each confirmed write is on a majority of the group, so the members without a directory must not be one.
 3. **No later view.** A successor needs a sealed majority, so the members that are sealed or missing must not be one. If no member is missing, seals do not matter: none has installed the successor.
 
+When a mesh is shut down, a whole group can stop just before the last view change, so that nobody covers the epoch that it closed. About half of such shutdowns of eight nodes then reported gaps. Rule 2 now also proves that epoch, from the directories that stopped in it: they have not dropped the shard.
+
 Coverage alone would call one directory of three complete, although the other two can commit without it. Rules 2 and 3 count a directory that is one view behind, because a device may stop during a view change, but none that is older, which may be a backup.
 
 A committed flag is trusted under the conditions of C7, with the latest recovery that any directory knows, and only for ballots before any fork. The export does not select the highest ballot among uncommitted outcomes, as J2 would: that outcome is not committed until a majority accepts it.

@@ -4,26 +4,21 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"testing"
 
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// About half of the shutdowns show the bug, so the test tries several meshes.
-func TestKnownBugExportOfAllDirectoriesAfterAShutdownIsIncomplete(t *testing.T) {
+// In about half of the shutdowns, a whole group stops before the last view change. So the test tries several meshes.
+func TestExportOfAllDirectoriesAfterAShutdownIsComplete(t *testing.T) {
 	t.Parallel()
-	const maxAttemptCount = 14
-	var violation error
-	for attempt := 0; attempt < maxAttemptCount && violation == nil; attempt++ {
+	const meshCount = 3
+	for range meshCount {
 		if result := exportAfterShutdown(t); result.exitCode != 0 {
-			requireContains(t, result.stderr, "no_complete_copy")
-			violation = fmt.Errorf("the export of all directories exits with %d; expected 0", result.exitCode)
+			t.Fatalf("the export of all directories exits with %d; expected 0\n%s", result.exitCode, result.stderr)
 		}
 	}
-	knownbug.Expect(t, violation)
 }
 
 // exportAfterShutdown stops three nodes of a new mesh, and kills the others as soon as the view has changed.

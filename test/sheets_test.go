@@ -414,3 +414,17 @@ func TestAcceptanceDoesNotCoverAConnectedAttachedSender(t *testing.T) {
 	attached[0].Kill()
 	requireContains(t, headquarters.runCeres(10, "sum").stderr, "has sent sheets for Hilltop")
 }
+
+func TestSheetCanBeVerified(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	id, _ := u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "submit", "tally", "--verify")
+	correctionID, _ := u.sendFile(0, "stock.csv", formatSheet("Hilltop", 90), "correct", "--verify", id)
+	for _, jobID := range []string{id, correctionID} {
+		if job := decodeJSON[client.Job](t, u.runCeres(0, "get", "--json", jobID).stdout); job.Outcome.Verifier == "" {
+			t.Errorf("job %q has the outcome %+v; expected a verifier", jobID, job.Outcome)
+		}
+	}
+	u.requireSum(0, "90")
+}

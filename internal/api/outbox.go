@@ -48,6 +48,7 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 		parameters = parameters.SelectClosures()
 	}
 	job := outbox.Job{ID: request.jobID, Program: program, Input: input, Parameters: parameters, FileName: node.TrimFileName(request.query.Get("file")), IsDelayed: isDelayed}
+	job.RequestID = request.query.Get("request_id")
 	if job.ID == "" {
 		job.ID = parameters.DeriveJobID(program.String(), input)
 	}

@@ -87,7 +87,11 @@ func (s *Server) recountSheet(ctx context.Context, sent client.Sheet, content []
 	if sent.State.IsSettled() && sent.State != client.SheetCounted {
 		return &sent, nil
 	}
-	options := client.SheetOptions{Name: sent.Name, Replaces: sent.ID, IsDelivery: sent.IsDelivery}
+	job, err := event.NewStore(s.config.Device).ReadJob(ctx, sent.ID, 0)
+	if err != nil {
+		return nil, err
+	}
+	options := client.SheetOptions{Name: sent.Name, Replaces: sent.ID, IsDelivery: sent.IsDelivery, NeedsVerification: job != nil && job.Spec.Parameters.NeedsVerification()}
 	result, err := s.sheets.Send(ctx, client.SheetSubmission{SheetOptions: options, Content: content, Wait: recountWait})
 	return &result, err
 }

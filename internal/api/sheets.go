@@ -35,6 +35,7 @@ func parseSheetOptions(query url.Values) (options client.SheetOptions, isQueued 
 	for name, value := range map[string]*bool{
 		"add": &options.IsDelivery, "separate": &options.IsSeparate, "again": &options.CountsAgain,
 		"other_sites": &options.ChangesSites, "confirm_day": &options.ConfirmsDay, "delayed": &options.IsDelayed, "queue": &isQueued,
+		"verify": &options.NeedsVerification,
 	} {
 		*value, err = parseBoolean(query, name)
 		if err != nil {

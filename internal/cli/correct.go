@@ -12,6 +12,7 @@ type correctCommand struct {
 	Input      string `arg:"" name:"file" help:"The whole corrected file; - is stdin."`
 	OtherSites bool   `help:"Replace the sheet although the correction lacks some of its sites or items."`
 	Add        bool   `help:"Make it a delivery. With the same file, this changes the kind of a sheet that was sent without --add."`
+	Verify     bool   `help:"Commit only after two devices have had the same totals."`
 	Queue      bool   `help:"If the mesh is unavailable, keep the correction in the node's outbox, which submits it later."`
 	meshFlags
 }
@@ -30,7 +31,7 @@ func (c *correctCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	batch := &batch{console: console, session: session, queues: c.Queue, makeSheetOptions: func(string) client.SheetOptions {
-		return client.SheetOptions{Name: filepath.Base(c.Input), Replaces: string(c.ID), ChangesSites: c.OtherSites, IsDelivery: c.Add}
+		return client.SheetOptions{Name: filepath.Base(c.Input), Replaces: string(c.ID), ChangesSites: c.OtherSites, IsDelivery: c.Add, NeedsVerification: c.Verify}
 	}}
 	return batch.submitItems(ctx, []batchItem{{path: c.Input}}, 1)
 }

@@ -27,11 +27,8 @@ func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool, parameters *
 		return false, newUsageError("%s takes no --env or --shared, and its arguments only with --id or --prefix; a sheet gets those of `ceres answer`",
 			sheet.ProgramName)
 	}
-	if !areSheets && f.makeSheetOptions("") != (client.SheetOptions{}) {
+	if !areSheets && f.makeSheetOptions("", false) != (client.SheetOptions{}) {
 		return false, newUsageError("--day, --add, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
-	}
-	if areSheets && parameters.NeedsVerification {
-		return false, newUsageError("a sheet takes no --verify, because %s checks its own totals", sheet.ProgramName)
 	}
 	return areSheets, nil
 }
@@ -43,12 +40,13 @@ func warnOutsideDay(console *Console, builtinName, id string) {
 	}
 }
 
-func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
+func (f *idFlags) makeSheetOptions(path string, needsVerification bool) client.SheetOptions {
 	name := getFileName(path)
 	if f.Add && name != "" && filepath.IsLocal(path) { // equal deliveries may differ only in their directories
 		name = filepath.ToSlash(filepath.Clean(path))
 	}
 	options := client.SheetOptions{Name: name, Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
+	options.NeedsVerification = needsVerification
 	if info, err := os.Stat(path); err == nil && name != "" && info.Mode().IsRegular() {
 		options.ModifiedMillis = info.ModTime().UnixMilli()
 	}

@@ -90,7 +90,7 @@ func (c *runCommand) runSheet(ctx context.Context, console *Console, session *se
 	if err != nil {
 		return err
 	}
-	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input), Content: content, Wait: pollDuration}
+	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input, c.Verify), Content: content, Wait: pollDuration}
 	id, err := fixIdentity(&submission, today)
 	if err != nil {
 		return err

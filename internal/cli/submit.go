@@ -117,7 +117,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	batch := &batch{console: console, session: session, program: program, parameters: parameters, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
 	batch.sharedNames, batch.closures, batch.programErr = c.Shared, closures, programErr
 	if areSheets {
-		batch.makeSheetOptions = c.makeSheetOptions
+		batch.makeSheetOptions = func(path string) client.SheetOptions { return c.makeSheetOptions(path, c.Verify) }
 	}
 	return batch.submitItems(ctx, items, int(c.Concurrency))
 }

@@ -137,6 +137,7 @@ func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*
 	}
 	// The outbox needs the names too, to recognize a repeated command that could not resolve them.
 	named := submission
+	named.RequestID = client.GenerateToken()
 	named.SharedInputs = slices.Clone(submission.SharedInputs)
 	for index, name := range b.sharedNames {
 		if digest := submission.SharedInputs[index]; digest != name {

@@ -57,6 +57,8 @@ type Directories struct {
 	// view is the latest one, or nil. recoveryEpoch is the latest Policy.GetVerificationEpoch.
 	view          *placement.View
 	recoveryEpoch model.Epoch
+	// previousView is the latest one before view, or nil.
+	previousView *placement.View
 	// outboxes has the devices of which a directory may have an unsent sheet.
 	outboxes      map[model.DeviceID]bool
 	problems      []string
@@ -158,7 +160,9 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 		r.missing = view.Missing
 		d.recoveryEpoch = max(d.recoveryEpoch, view.Policy.GetVerificationEpoch())
 		if d.view == nil || view.Epoch > d.view.Epoch {
-			d.view = view
+			d.view, d.previousView = view, d.view
+		} else if view.Epoch < d.view.Epoch && (d.previousView == nil || view.Epoch > d.previousView.Epoch) {
+			d.previousView = view
 		}
 	}
 	mesh, device, err := node.ReadIdentity(dataDirectory, storage)
@@ -183,6 +187,9 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 // Export adds every job under prefix to writer. It returns what the directories may lack: gaps and other problems.
 func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer) ([]Gap, []string, error) {
 	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
+	if d.previousView != nil && d.previousView.Epoch+1 == d.view.Epoch {
+		proof.previousView = d.previousView
+	}
 	for _, r := range proof.forkedReplicas {
 		d.addProblem("%s has another history than the latest view, of epoch %d (a fork)", r.Store, d.view.Epoch)
 	}

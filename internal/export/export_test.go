@@ -177,6 +177,23 @@ func TestShardProof(t *testing.T) {
 	}
 }
 
+func TestGroupThatStoppedBeforeTheLastViewChangeProvesItsEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		absentCount, expectedGapCount int
+	}{"all": {0, 0}, "a majority of the group": {1, 0}, "a minority of the group": {2, 1}} {
+		previous, replicas := makeReplicas()
+		view := previous.ApplyChange(&model.ViewChange{})
+		replicas[4].history = view.GetHistory() // it is not in the group
+		replicas = replicas[test.absentCount:]
+		p := newProof(view, 0, replicas)
+		p.previousView = previous
+		p.checkShard(0, replicas)
+		if gaps := p.gaps.ListGaps(); len(gaps) != test.expectedGapCount || len(gaps) > 0 && gaps[0].Cause != CauseNoCopy {
+			t.Errorf("%s: the gaps are %+v; expected %d with the cause %q", name, gaps, test.expectedGapCount, CauseNoCopy)
+		}
+	}
+}
+
 func TestRecordedForkNeedsEveryDevice(t *testing.T) {
 	for name, test := range map[string]struct {
 		replicaCount, missingCount, expectedCount int

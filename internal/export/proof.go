@@ -14,8 +14,10 @@ const maxEvictionViews = 4
 // proof decides what a set of replicas proves; see journal/export.md. It assumes that none
 // is an old backup, and that the other devices have not run a recovery without them.
 type proof struct {
-	view           *placement.View // the latest, or nil
-	recoveryEpoch  model.Epoch
+	view          *placement.View // the latest, or nil
+	recoveryEpoch model.Epoch
+	// previousView is the one before view, or nil unless a replica has stopped in it.
+	previousView   *placement.View
 	forkedReplicas []*replica
 	// sharedEpoch is not later than the last view that all histories share.
 	sharedEpoch model.Epoch
@@ -117,6 +119,9 @@ func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
 			unreadPositions &^= 1 << position
 		}
 	}
+	if p.holdsPreviousEpoch(shard, replicas) {
+		coverage = coverage.Add(model.EpochRange{From: p.previousView.Epoch, To: p.view.Epoch})
+	}
 	unreadDevices := unreadPositions.SelectDevices(group.ListDevices())
 	switch {
 	case len(p.forkedReplicas) > 0:
@@ -130,6 +135,22 @@ func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
 	case len(p.unmergedDevices) > 0 || p.hasUnnamedDevices:
 		p.addGap(shard, CauseFork, p.unmergedDevices)
 	}
+}
+
+// holdsPreviousEpoch reports whether the replicas that stopped before the last view change meet every majority of their group.
+// They have no coverage of that epoch yet, and have not dropped the shard.
+func (p *proof) holdsPreviousEpoch(shard model.Shard, replicas []*replica) bool {
+	if p.previousView == nil {
+		return false
+	}
+	group := p.previousView.GetGroup(shard)
+	unreadPositions := group.GetFullMask()
+	for _, r := range replicas {
+		if position := group.FindDevice(r.device); position >= 0 && r.history.Epoch == p.previousView.Epoch {
+			unreadPositions &^= 1 << position
+		}
+	}
+	return !group.IsMajority(unreadPositions)
 }
 
 func (p *proof) addGap(shard model.Shard, cause string, devices []model.DeviceID) {

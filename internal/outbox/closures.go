@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
@@ -49,6 +50,26 @@ func (o *Outbox) ListClosures() (reports []*closure.Event) {
 		}
 	}
 	return reports
+}
+
+// runClosures submits the queued closures beside all other entries, because routes may use a closed road meanwhile.
+func (o *Outbox) runClosures(ctx context.Context) {
+	for {
+		var retry <-chan time.Time
+		if len(o.listQueuedEntries((*Entry).isClosure)) > 0 {
+			if o.device.GetStatus().HasMajority {
+				o.flushEntries(ctx, (*Entry).isClosure)
+				signalChannel(o.added) // a route may wait for them
+			}
+			retry = time.After(o.retryInterval)
+		}
+		select {
+		case <-retry:
+		case <-o.closureAdded:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // flushClosure deletes the entry only once every later route has its report. No answer of the mesh rejects it.

@@ -5,10 +5,14 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
+	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -77,5 +81,44 @@ func TestRouteMatchesOnlyTheClosuresOfItsOwnAttempts(t *testing.T) {
 	restartAndFlush(0, 1)
 	if rejection := f.List()[0].Rejection; !strings.Contains(rejection, "other closures") {
 		t.Errorf("the rejection is %q; expected one that names the closures", rejection)
+	}
+}
+
+// stalledDevice answers no submission of a sheet until the test ends.
+type stalledDevice struct {
+	meshDevice
+	stalls chan struct{}
+}
+
+func (d *stalledDevice) Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error) {
+	if sheet.GetDay(submission.ID) == "" {
+		return d.meshDevice.Submit(ctx, submission)
+	}
+	signalChannel(d.stalls)
+	<-ctx.Done()
+	return model.Answer{}, model.Spec{}, ctx.Err()
+}
+
+func (d *stalledDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(event.GetModule())), nil
+}
+
+func TestClosureDoesNotWaitForASheet(t *testing.T) {
+	device := &stalledDevice{newMeshDevice(), make(chan struct{}, 1)}
+	f := &faultFixture{Outbox: openOutbox(t, t.TempDir(), device), t: t}
+	addSheet(t, f.Outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { f.Run(ctx) })
+	<-device.stalls
+	report := &closure.Event{ID: "a", Report: &closure.Report{LayerSize: 1, Layer: []byte("a")}}
+	_, err := f.Add(Job{ID: closure.EventPrefix + report.ID, Program: event.ProgramDigest, Input: report.Encode()})
+	f.requireNoError(err)
+	for deadline := time.Now().Add(30 * time.Second); len(f.List()) > 1; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the entries are %+v; expected only the sheet", f.List())
+		}
 	}
 }

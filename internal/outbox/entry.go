@@ -28,6 +28,8 @@ type Entry struct {
 	fileName  string
 	sequence  uint64 // orders the sheets of one outbox
 	queueTime time.Time
+	// requestKey identifies the request that has queued it, if a repetition could resolve its inputs to other versions.
+	requestKey string
 }
 
 // progress is what the attempts to submit an entry have decided. The entry's file holds it.

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func (meshDevice) ClaimDiskSpace(int64) error { return nil }
@@ -113,20 +111,22 @@ func TestRepeatedAttemptKeepsItsSharedInputs(t *testing.T) {
 }
 
 // A client repeats a request whose response was lost, after the node has submitted the job and the name was published again.
-func TestKnownBugRepeatedEnqueueIsRejectedAfterAPublication(t *testing.T) {
+func TestRepeatedEnqueueIsRecognizedAfterAPublication(t *testing.T) {
 	f := newFaultFixture(t)
+	enqueue := func(requestID string) {
+		_, err := f.Add(Job{ID: "a", Program: testProgram.Digest, Parameters: client.Parameters{SharedInputs: []string{"floods"}}, RequestID: requestID})
+		f.requireNoError(err)
+		f.restartOutbox()
+		f.flushAll()
+	}
 	f.publishFloods("09:00")
-	f.addJobWithFloods()
-	f.flushAll()
+	enqueue("first")
 	requireCounts(t, f.Outbox, 0, 0)
 	f.publishFloods("09:05")
-	f.addJobWithFloods()
-	f.flushAll()
-	var violation error
-	if entries := f.List(); len(entries) > 0 {
-		violation = fmt.Errorf("the repetition of a saved job has the rejection %q; expected an empty outbox", entries[0].Rejection)
-	}
-	knownbug.Expect(t, violation)
+	enqueue("first")
+	requireCounts(t, f.Outbox, 0, 0)
+	enqueue("second") // asks for the new version under a used ID
+	requireCounts(t, f.Outbox, 0, 1)
 }
 
 func TestRejectionSurvivesRestart(t *testing.T) {

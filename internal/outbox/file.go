@@ -48,6 +48,7 @@ type header struct {
 	Parameters storedParameters `json:",omitzero"`
 	FileName   string           `json:",omitempty"`
 	Time       time.Time        `json:",omitzero"`
+	RequestKey string           `json:",omitempty"`
 	Progress   progress         `json:",omitzero"`
 }
 
@@ -70,6 +71,7 @@ func formatProgramFileName(program model.BlobRef) string {
 
 func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec, Parameters: storedParameters(entry.Parameters), FileName: entry.FileName, Time: entry.queueTime}
+	fields.RequestKey = entry.requestKey
 	if entry.Parameters.HasParameters() {
 		fields.Version = parametersFormatVersion
 	}
@@ -126,7 +128,7 @@ func readEntry(directory, fileName string) Entry {
 	}
 	entry := Entry{
 		ID: decoded.ID, Spec: decoded.Spec, Parameters: client.Parameters(decoded.Parameters), FileName: decoded.FileName,
-		progress: decoded.Progress, fileName: fileName, queueTime: decoded.Time, Sheet: decoded.Draft, sequence: decoded.Sequence,
+		progress: decoded.Progress, fileName: fileName, queueTime: decoded.Time, requestKey: decoded.RequestKey, Sheet: decoded.Draft, sequence: decoded.Sequence,
 	}
 	if old := decoded.OldSheet; old != nil {
 		entry.Sheet, entry.sequence, entry.queueTime = old.convert(decoded.ID), old.Sequence, old.Time

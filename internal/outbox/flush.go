@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,13 +31,15 @@ var errMeshUnavailable = errors.New("mesh is unavailable")
 func (o *Outbox) Run(ctx context.Context) {
 	// The outbox may occupy all the space above the reserve, and each submission frees some.
 	ctx = markFlush(node.AllowDiskReserve(ctx))
+	var closures sync.WaitGroup
+	defer closures.Wait()
+	closures.Go(func() { o.runClosures(ctx) })
 	for nextUnsettledTime := time.Now(); ; {
 		if o.device.GetStatus().HasMajority {
 			includesUnsettled := !time.Now().Before(nextUnsettledTime)
 			if includesUnsettled {
 				nextUnsettledTime = time.Now().Add(unsettledRetryInterval)
 			}
-			o.flushEntries(ctx, (*Entry).isClosure)
 			// Sums wait for sheets, so other jobs go last. A correction may name a job with its own ID.
 			o.flushEntries(ctx, (*Entry).IsUnsentSheet)
 			o.flushSheets(ctx, includesUnsettled)
@@ -93,7 +96,7 @@ func (o *Outbox) flushEntries(ctx context.Context, isSelected func(*Entry) bool)
 	group.SetLimit(maxConcurrentSubmissions)
 	checkTime := time.Now().Add(maxPassDuration)
 	for _, entry := range o.listQueuedEntries(isSelected) {
-		if time.Now().After(checkTime) {
+		if time.Now().After(checkTime) && !entry.isClosure() {
 			if slices.ContainsFunc(o.List(), func(other Entry) bool { return other.Rejection == "" && other.IsUnsentSheet() && !isSelected(&other) }) {
 				break
 			}
@@ -206,10 +209,13 @@ func (o *Outbox) finishEntry(entry *Entry) error {
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
 	// The entry may have been removed, and its ID queued again, during the submission.
-	if o.entries[entry.ID] == entry {
-		return o.deleteEntry(entry)
+	if o.entries[entry.ID] != entry {
+		return nil
 	}
-	return nil
+	if entry.requestKey != "" {
+		o.writeTombstone(entry.requestKey+tombstoneSuffix, entry.ID)
+	}
+	return o.deleteEntry(entry)
 }
 
 func (o *Outbox) submitEntry(ctx context.Context, entry *Entry, submission node.Submission) (model.Answer, error) {

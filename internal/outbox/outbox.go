@@ -24,6 +24,7 @@ import (
 	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/sheet/resolver"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -62,7 +63,8 @@ type Outbox struct {
 	closures      *closure.Service
 	logger        *slog.Logger
 	retryInterval time.Duration
-	added         chan struct{}
+	// added wakes Run, and closureAdded its flush of closures.
+	added, closureAdded chan struct{}
 
 	// diskMutex serializes changes to the directory. It is taken before mutex.
 	diskMutex         sync.Mutex
@@ -85,6 +87,7 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 	o := &Outbox{
 		directory: directory, device: device, shared: shared.NewService(device), logger: logger, retryInterval: time.Second,
 		added:             make(chan struct{}, 1),
+		closureAdded:      make(chan struct{}, 1),
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
 	}
@@ -155,7 +158,8 @@ type Job struct {
 	Input      []byte
 	Parameters client.Parameters
 	FileName   string
-	IsDelayed  bool // see client.SheetOptions
+	IsDelayed  bool   // see client.SheetOptions
+	RequestID  string // see client.Submission
 }
 
 // Add returns once the job is durable on this device. A repetition only repairs its files. With
@@ -180,8 +184,13 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 	spec := model.Spec{Program: programRef, Input: model.MakeBlobRef(input)}
 	entry := &Entry{ID: id, Spec: spec, Parameters: job.Parameters, FileName: job.FileName, fileName: formatJobFileName(id), queueTime: time.Now()}
 	entry.SharedDigests = digests
+	if job.RequestID != "" && (job.Parameters.SharedInputs != nil || closure.IsRoute(program)) { // any other job has one spec at all times
+		entry.requestKey = resolver.HashKey(id, job.RequestID, program.String(), spec.Input.Digest.String(), fmt.Sprint(job.Parameters))
+	}
 	existing := o.entries[id]
 	switch {
+	case existing == nil && o.wasSaved(entry):
+		return *entry, nil
 	case existing == nil:
 		if err := o.checkRemoval(id, job.IsDelayed); err != nil {
 			return Entry{}, err
@@ -262,8 +271,13 @@ func (o *Outbox) saveProgress(entry *Entry, next progress) error {
 
 // TriggerFlush makes Run try every entry soon, including the sheets that are not settled.
 func (o *Outbox) TriggerFlush() {
+	signalChannel(o.added)
+	signalChannel(o.closureAdded)
+}
+
+func signalChannel(channel chan struct{}) {
 	select {
-	case o.added <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
@@ -343,7 +357,7 @@ func (o *Outbox) Remove(id string) error {
 		return fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
 	defer o.reportQueuedSheets()
-	o.writeTombstone(entry.ID)
+	o.writeTombstone(formatTombstoneName(entry.ID), entry.ID)
 	return o.deleteEntry(entry)
 }
 

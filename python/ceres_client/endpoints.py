@@ -92,6 +92,8 @@ class Submission:
             "file": self.file,
             "verify": self.verify,
         }
+        if collection == "outbox":
+            query = {**query, "request_id": secrets.token_hex(16)}
         if self.id is None:
             # The outbox resolves names later, and gives such a job a random ID.
             has_random_id = collection == "outbox" and (bool(self.shared) or self.uses_latest_closures())

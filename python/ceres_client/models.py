@@ -313,6 +313,7 @@ class SheetOptions(TypedDict):
     other_sites: NotRequired[bool]
     replaces: NotRequired[str]
     separate: NotRequired[bool]
+    verify: NotRequired[bool]
 
 
 class OutboxEntry(TypedDict):

@@ -73,6 +73,7 @@ async function sendContent(upload, isQueued, onProgress) {
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
   const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(upload.parameters ?? [])]);
   if (isQueued) query.set("delayed", delayed);
+  if (isQueued && upload.token) query.set("request_id", upload.token);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
   /** @type {Job} */

@@ -34,7 +34,7 @@ func (s *Service) makeDraft(submission *client.SheetSubmission, day string) (Dra
 	status := s.device.GetStatus()
 	return Draft{ID: id, NamesDay: submission.Day != "", CountsAgain: options.CountsAgain, Event: resolver.Event{
 		Action: resolver.ActionSend, Sheet: options.Replaces, Day: GetDay(id), IsWhole: options.ChangesSites, IsDelivery: options.IsDelivery,
-		IsSeparate: options.IsSeparate, Name: trimName(options.Name), ModifiedMillis: options.ModifiedMillis,
+		IsSeparate: options.IsSeparate, Name: trimName(options.Name), ModifiedMillis: options.ModifiedMillis, NeedsVerification: options.NeedsVerification,
 		Fingerprint: computeFingerprint(submission.Content),
 		Time:        s.getTime().Truncate(time.Microsecond), Device: FormatDevice(status.Device), DeviceName: status.DeviceName,
 	}}, err
@@ -65,7 +65,7 @@ func (s *Service) MakeDraft(submission client.SheetSubmission) (Draft, *client.S
 func (d *Draft) GetOptions() client.SheetOptions {
 	options := client.SheetOptions{
 		Name: d.Event.Name, ModifiedMillis: d.Event.ModifiedMillis, Replaces: d.Event.Sheet, IsDelivery: d.Event.IsDelivery, IsSeparate: d.Event.IsSeparate,
-		CountsAgain: d.CountsAgain, ChangesSites: d.Event.IsWhole, ConfirmsDay: d.NamesDay,
+		CountsAgain: d.CountsAgain, ChangesSites: d.Event.IsWhole, ConfirmsDay: d.NamesDay, NeedsVerification: d.Event.NeedsVerification,
 	}
 	if d.NamesDay {
 		options.Day = d.Event.Day

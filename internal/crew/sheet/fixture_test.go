@@ -271,6 +271,10 @@ func (s *script) changeMesh(verb, first string, rest []string) {
 			s.mesh.DeleteJob(id)
 		}
 		s.forgetJobs()
+	case "falsify": // as a faulty worker does
+		saved, _ := s.mesh.Get(s.Context(), first, 0)
+		s.mesh.SetJob(first, saved.Spec, sheettest.RunTally(formatSheet(rest[0])))
+		s.forgetJobs()
 	case "lose_output":
 		saved, _ := s.mesh.Get(s.Context(), first, 0)
 		s.mesh.SetJob(first, saved.Spec, &model.Outcome{OutputRef: model.BlobRef{Size: 2 * model.MaxInlineSize}})
@@ -317,7 +321,8 @@ func (s *script) makeSubmission(totals string, flags []string) client.SheetSubmi
 		values["token"] = ""
 	}
 	return client.SheetSubmission{Content: []byte(content), SubmittedOn: values["submitted_on"], Token: values["token"], SheetOptions: client.SheetOptions{
-		Name: values["name"], ModifiedMillis: modifiedMillis, Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
+		Name: values["name"], ModifiedMillis: modifiedMillis, NeedsVerification: values["verify"] != "",
+		Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
 		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "", IsDelayed: values["delayed"] != "",
 	}}
 }

@@ -197,6 +197,7 @@ func (r *sending) submitJob(ctx context.Context) (_ *model.Answer, isNew bool, _
 	r.Event.RecoveryEpoch = uint64(r.device.GetView().Policy.AbandonedBefore)
 	submission := node.Submission{ID: r.ID, Wait: r.wait, FileName: r.Event.Name, Time: r.Event.Time}
 	submission.Parameters = model.ParameterValues{Arguments: r.reading.Arguments, Environment: map[string]string{eventVariable: string(encodeJSON(r.Event))}}
+	submission.Parameters.NeedsVerification = r.Event.NeedsVerification
 	if err := submission.Parameters.Validate(); err != nil {
 		return nil, false, newError(client.CodeInvalidRequest, "the sheet's name and the ID that it corrects are too long: %v", err)
 	}

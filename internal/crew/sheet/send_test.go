@@ -1,11 +1,14 @@
 package sheet
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestScenarios(t *testing.T) {
@@ -97,4 +100,22 @@ func TestOldRecordsAreConvertedOnceAndAgainForALateOne(t *testing.T) {
 	}
 	s.runLines("legacy tally/2027-01-08/b/revision-1 A=8\nsum day1 -> 98\nrun\non 2\nsum day1 -> 98\nget a -> replaced")
 	requireManifestCount(2)
+}
+
+func TestSenderThatHasSleptEndsItsAcceptanceAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t)
+		s.runLines("on 1\nsend A=1")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go s.nodes[1].Run(ctx)
+		synctest.Wait()
+		s.runLines("on 0\ncut 1\nsites accept day1\nsum day1 -> 1\nheal 1\ntime day1 12:05") // its timers stand still meanwhile
+		time.Sleep(retryInterval)
+		synctest.Wait()
+		if ids := s.mesh.ListIDs(senderPrefix + s.nodes[1].getShortDeviceID() + "/2/"); len(ids) != 1 {
+			t.Errorf("the second registration has the events %q; expected one", ids)
+		}
+		s.runLines("cut 1\nsum day1 -> 1 awaits:1")
+	})
 }

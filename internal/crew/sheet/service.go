@@ -154,6 +154,8 @@ const (
 	// retryInterval separates the attempts of Run while it has unfinished work, and idleInterval its checks of the date.
 	retryInterval = time.Second
 	idleInterval  = 15 * time.Second
+	// minSuspension exceeds the time between two wake-ups of an idle phone, after which a read would drain its battery.
+	minSuspension = 30 * time.Second
 	// backgroundTimeout bounds one attempt to store conversions and summaries.
 	backgroundTimeout = 5 * time.Minute
 )
@@ -231,5 +233,5 @@ func (s *Service) readConnection() connection {
 }
 
 func (c connection) mayHaveMissedSum(previous connection) bool {
-	return c.time.Sub(previous.time) > 3*retryInterval || c.hasMajority != previous.hasMajority || c.proxy != previous.proxy
+	return c.time.Sub(previous.time) > minSuspension || c.hasMajority != previous.hasMajority || c.proxy != previous.proxy
 }

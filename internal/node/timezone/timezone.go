@@ -18,10 +18,12 @@ const (
 )
 
 // Load returns the zone that the variable TZ or the system names now, or time.Local if that cannot be read.
-func Load() *time.Location {
+func Load() *time.Location { return loadFromSystem(android.IsHost()) }
+
+func loadFromSystem(isAndroid bool) *time.Location {
 	name, isSet := os.LookupEnv("TZ")
 	name = strings.TrimPrefix(name, ":")
-	if !isSet && android.IsHost() {
+	if !isSet && isAndroid {
 		name = readAndroidZoneName()
 	} else if !isSet {
 		name = systemZonePath

@@ -186,13 +186,16 @@ func (r *Resolution) foldIntoAssigned(keys contentKeys) {
 }
 
 // chooseResult returns the first result with totals, unless a later one is a recount:
-// it has other arguments, or was sent to correct the sheet with its own file.
+// it has other arguments, was sent to correct the sheet with its own file, or is verified and differs.
 func (r *Resolution) chooseResult(s *sheet) *Result {
 	ranks := map[client.SheetState]int{client.SheetPending: 0, client.SheetRejected: 1, client.SheetCounted: 2}
 	chosen := s.files[0]
 	for _, f := range s.files[1:] {
 		isRecount := !f.hasOwnID && (chosen.hasOwnID || !slices.Equal(f.Arguments, chosen.Arguments)) ||
 			r.findSheet(f.sent.Sheet) == s && (f.OutputDigest != chosen.OutputDigest || f.Reason != chosen.Reason)
+		if slices.Equal(f.Arguments, chosen.Arguments) && f.sent.NeedsVerification && !chosen.sent.NeedsVerification {
+			isRecount = isRecount || f.OutputDigest != chosen.OutputDigest
+		}
 		if f.sent.CopyOf == "" && (ranks[f.State] > ranks[chosen.State] || f.State == chosen.State && isRecount) {
 			chosen = f
 		}

@@ -80,14 +80,15 @@ type Event struct {
 	// Order, in microseconds since 1970, replaces Time as the position among the sheets of a site.
 	Order int64 `json:"order,omitempty"`
 
-	Name           string    `json:"name,omitempty"`        // of the file
-	ModifiedMillis int64     `json:"modified_ms,omitempty"` // of the file, or 0
-	Fingerprint    string    `json:"fingerprint,omitempty"`
-	Time           time.Time `json:"time,omitzero"` // by the sender's clock
-	IsDelivery     bool      `json:"delivery,omitempty"`
-	IsSeparate     bool      `json:"separate,omitempty"`
-	Device         string    `json:"device,omitempty"` // see FormatDevice
-	DeviceName     string    `json:"device_name,omitempty"`
+	Name              string    `json:"name,omitempty"`        // of the file
+	ModifiedMillis    int64     `json:"modified_ms,omitempty"` // of the file, or 0
+	Fingerprint       string    `json:"fingerprint,omitempty"`
+	Time              time.Time `json:"time,omitzero"` // by the sender's clock
+	IsDelivery        bool      `json:"delivery,omitempty"`
+	NeedsVerification bool      `json:"verify,omitempty"`
+	IsSeparate        bool      `json:"separate,omitempty"`
+	Device            string    `json:"device,omitempty"` // see FormatDevice
+	DeviceName        string    `json:"device_name,omitempty"`
 	// Key, in a registration, is the fingerprint of the device's key.
 	Key string `json:"key,omitempty"`
 	// RecoveryEpoch is the writer's model.Policy.AbandonedBefore.

@@ -28,7 +28,7 @@ func (r *Resolution) PrepareCorrection(sent *Event, contentKey string, arguments
 		isRepetition := known == target && (!sent.IsDelivery || known.isDelivery || known.Report.Kind != "" && !known.files[0].isReceived()) ||
 			r.repeatsCorrection(sent, known, target)
 		switch {
-		case isRepetition && known.State == client.SheetCounted && slices.Equal(known.Arguments, arguments) && known != target:
+		case isRepetition && known.State == client.SheetCounted && slices.Equal(known.Arguments, arguments) && known != target && !sent.NeedsVerification:
 			return known.ID, nil
 		case isRepetition: // it runs again, and says nothing new
 			sent.Sheet, sent.IsWhole, sent.IsDelivery = known.files[0].ID, false, false
