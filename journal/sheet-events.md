@@ -21,15 +21,15 @@ A summary must not hide a late sheet. Its writer first stores a hint and then li
 
 ## Speed
 
-Sending a sheet fell to 243 ms on field links: the job, and then the claims of its sites, which only its output names. Claiming them beside the job would save about half, but two concurrent senders could then both miss the question.
+Sending a sheet fell to 243 ms on field links: the job, and then the claims of its sites, which only its output names. They are now [claimed beside the job](sheet-lookup.md).
 
-Summaries alone left a sum of 1,000 sheets among 15,000 at 7.3 s. I had assumed that the transfer dominated. But a reply to a listing scans at most 512 records, selected or not, and each of seven members had 45,000 with the hints: about 100 round trips. A larger budget would hold the event loop for longer than today's 2 ms. So a member now answers one request in up to 16 such steps, each with its own reply, unless the mesh is congested. The sum takes 1.75 s. An index of IDs by prefix would make it independent of the history, and needs a new store format.
+Summaries alone left a sum of 1,000 sheets among 15,000 at 7.3 s. I had assumed that the transfer dominated. But a reply to a listing scans at most 512 records, selected or not, and each of seven members had 45,000 with the hints: about 100 round trips. A larger budget would hold the event loop for longer than today's 2 ms. So a member now answers one request in up to 16 such steps, each with its own reply, unless the mesh is congested. The sum takes 1.75 s. An [index of IDs](listing-index.md) has since replaced that scan.
 
 ## The property test
 
 `TestSumEqualsWhatTheCrewsMeant` plays crews who know what they mean, on three services over an in-memory mesh with crashes at any step, outboxes that flush in any order and twice, clocks six hours apart, and forks. A coordinator answers only what a sum asks. Each sum without a question must equal the model, which shares no code with the resolver. With `-seeds 1500` it compares about 21,000 sums, after 7,700 answers, 9,100 interrupted requests and 1,400 merges.
 
-It found that a copy which was queued before an assignment counted in the day that the sheet had left. The first fix remembered only the day for which the sheet was sent; three seeds of 1,500 then showed the same after a second assignment, so the evidence now lists every day in which it has been. The model leaves out what no rule could get right: an edit that is sent as a new sheet while its original is assigned or withdrawn elsewhere, and the correction of a rejected file's copy in a day that its sheet has left.
+It found that a copy which was queued before an assignment counted in the day that the sheet had left. The first fix remembered only the day for which the sheet was sent; three seeds of 1,500 then showed the same after a second assignment, so the evidence now lists every day in which it has been. The model leaves out what no rule could get right: an edit that is sent as a new sheet while its original is assigned or withdrawn elsewhere.
 
 It missed one error, because its crews never rename a file: a withdrawn delivery that was sent again under another name counted unasked. A fault fuzzer on real nodes found that, and the sum now asks. Tests by other models found that `WB-123` and `123` passed for two waybills, and that a log without dates counted its old rows again. Hashes of a file's first lines were built for that, and dropped for `tally`'s digests of rows, which also cover workbooks. An end-to-end test found another error, which gave no wrong total: a late correction of a replaced sheet put the current one in question too.
 
@@ -37,7 +37,7 @@ It missed one error, because its crews never rename a file: a withdrawn delivery
 
 The `legacy` package holds the old resolver, frozen, and writes events that give the same states. It then resolves those with the new rules, and adds a confirmation or a stored question wherever the two differ. A manifest names the records that it covers, and one that covers more supersedes it, so records that a merge brings later cause another conversion.
 
-To check it, the old service's tests dumped their meshes and sums: 3,254 states of 314 tests, random histories included. 32 states of 13 tests differ. In most, a job with its own ID was assigned beside a sheet with the same file, and the old result depended on which day had been summed first. In the others the new sum asks where the old one did not, or calls a copy withdrawn instead of a duplicate. The last state of each of the other 301 tests is the fixture of `TestConversionKeepsEachSumAndQuestion`.
+To check it, the old service's tests dumped their meshes and sums: 3,254 states of 314 tests, random histories included. 32 states of 13 tests differ. In most, a job with its own ID was assigned beside a sheet with the same file, and the old result depended on which day had been summed first. In the others the new sum asks where the old one did not, or calls a copy withdrawn instead of a duplicate. [A later check](sheet-conversion.md) decides each kind. The last state of each of the other 301 tests is the fixture of `TestConversionKeepsEachSumAndQuestion`.
 
 ## Wrong guess
 
