@@ -267,6 +267,7 @@ class Recorder:
                 decode_summary(call, job, job.get("result"))
                 self.history.append(call)
                 listing.job_ids.append(call.job_id)
+                self.saved_ids.add(call.job_id)
             if "next_cursor" not in page:
                 listing.end = end
                 self.history.append(listing)
