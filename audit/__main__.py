@@ -58,7 +58,7 @@ async def record_remote(options: argparse.Namespace) -> None:
 async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
     recorder = Recorder({}, HistoryWriter(options.output / "history.jsonl"), options.seed)
     crews = Crews(recorder, options.seed)
-    topology = (NATTopology if options.nat else Topology)(options.nodes + options.attached, options.sites, options.site_labels)
+    topology = (NATTopology if options.nat else Topology)(options.nodes + options.attached, options.sites, options.site_labels, options.satellite)
     if isinstance(topology, NATTopology):
         topology.create_network()
     if options.backhaul:
@@ -119,6 +119,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--sites", type=int, default=1, choices=range(1, 49), metavar="1..48", help="sites that are 50 ms apart (default 1)")
     local.add_argument("--site-labels", action="store_true", help="name the sites with --site, and let them share subnets")
     local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")
+    local.add_argument("--satellite", action="store_true", help="put the last site 600 ms away from the others")
     local.add_argument("--nat", action="store_true", help="put all sites but the first behind a NAT, in network namespaces; needs root")
     local.add_argument("--stable-share", type=float, default=0, help="the share of the nodes that become stable after 5 to 10 s (default 0)")
     local.add_argument("--faults", nargs="+", choices=dict.fromkeys(DEFAULT_FAULTS + OTHER_FAULTS + NAT_FAULTS))

@@ -4,7 +4,7 @@ import itertools
 from dataclasses import dataclass, field
 
 from .namespaces import NAMESPACES_BY_ENDPOINT, Namespace
-from .topology import API_PORT, MESH_PORT, SITE_LINK, Topology
+from .topology import API_PORT, MESH_PORT, Topology
 
 PUBLIC_NODE_COUNT = 2
 PUBLIC_SUBNET, CAMP_SUBNET = "192.0.2", "192.168.1"
@@ -58,7 +58,7 @@ class NATTopology(Topology):
         return f"127.0.1.{node_index + 1}"
 
     def format_link(self, node_index: int) -> str:
-        return f"{SITE_LINK},local={CAMP_SUBNET}.0/24"
+        return f"{self.choose_site_link(node_index)},local={CAMP_SUBNET}.0/24"
 
     def list_network_flags(self, node_index: int, peer_indexes: list[int]) -> list[str]:
         """As in docs/networks.md, each node has local discovery and the public nodes as its peers."""

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 
 FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%"
 SITE_LINK = "delay=3ms,jitter=1ms,remote-delay=25ms,remote-jitter=5ms,remote-loss=1%"
+# The other sites add 25 ms to the round trip.
+SATELLITE_LINK = "delay=3ms,jitter=1ms,remote-delay=575ms,remote-jitter=20ms,remote-loss=1%"
 BACKHAUL_QUEUE_TIME_S = 0.1
 SUBNET_HOST_BITS = 8
 MESH_PORT = 17420
@@ -20,6 +22,8 @@ class Topology:
     site_count: int = 1
     # The sites have --site labels, and address ranges so small that several share a /24.
     has_labels: bool = False
+    # The last site is behind a satellite.
+    has_satellite: bool = False
 
     def get_site_range(self, site_index: int) -> ipaddress.IPv4Network:
         host_bits = max(0 if self.has_labels else SUBNET_HOST_BITS, (self.node_count // self.site_count + 2).bit_length())
@@ -34,7 +38,10 @@ class Topology:
         return str(self.get_site_range(self.get_site_index(node_index))[node_index // self.site_count + 1])
 
     def format_link(self, node_index: int) -> str:
-        return f"{SITE_LINK},local={self.get_site_range(self.get_site_index(node_index))}" if self.site_count > 1 else FIELD_LINK
+        return f"{self.choose_site_link(node_index)},local={self.get_site_range(self.get_site_index(node_index))}" if self.site_count > 1 else FIELD_LINK
+
+    def choose_site_link(self, node_index: int) -> str:
+        return SATELLITE_LINK if self.has_satellite and self.get_site_index(node_index) == self.site_count - 1 else SITE_LINK
 
     def list_network_flags(self, node_index: int, peer_indexes: list[int]) -> list[str]:
         peers = [f"--peer={self.get_host(index)}:{MESH_PORT}" for index in peer_indexes]
