@@ -67,7 +67,7 @@ def list_cases(arguments: argparse.Namespace) -> dict[str, Callable[[Mesh], Chec
         f"{commit}-{scenario}": functools.partial(run_scenario, arguments, commit, scenario)
         for scenario in arguments.scenarios
         for commit in arguments.releases
-        if scenario != "full-disks" or RELEASES[commit].has_standby_copies
+        if not scenario.startswith("full-disks") or RELEASES[commit].has_standby_copies
     }
 
 

@@ -23,6 +23,7 @@ FILLER_PATH = "replica/store/filler"
 OVERFLOW_FILLER_SIZE, STANDBY_FILLER_SIZE = 41 << 20, 50 << 20
 # No status field reports that the standby copies are complete.
 STANDBY_COPY_DURATION_S = 30
+PLACEMENT_UPGRADE_DELAY_S = 30
 
 
 def populate_mesh(workload: Workload, devices: list[Device], command_count: int = COMMANDS_PER_DAY) -> None:
@@ -168,8 +169,8 @@ def wait_until_copied(digests: list[str], devices: list[Device]) -> None:
     wait_until("another device has each output", lambda: list(filter(is_missing, digests)))
 
 
-def run_full_disks(workload: Workload, old_binary: Path, binary: Path) -> Checker:
-    """The first holders leave a mesh in which most devices lack space, so that overflow and standby copies are the only ones."""
+def create_overflow_copies(workload: Workload, old_binary: Path) -> tuple[Checker, list[Device], list[Device]]:
+    """Return the stopped devices with and without space. The first holders have left, so overflow and standby copies are the only ones."""
     mesh = workload.mesh
     mesh.create_devices(old_binary, 3, "--group-size=3")
     founders = list(mesh.devices)
@@ -195,13 +196,43 @@ def run_full_disks(workload: Workload, old_binary: Path, binary: Path) -> Checke
         mesh.stop_devices([founder], signal.SIGTERM)
     checker.check_committed_jobs(spacious)
     mesh.stop_devices(devices)
-    mesh.start_devices(devices, binary=binary)
+    return checker, spacious, full
+
+
+def run_full_disks(workload: Workload, old_binary: Path, binary: Path) -> Checker:
+    mesh, (checker, spacious, full) = workload.mesh, create_overflow_copies(workload, old_binary)
+    mesh.start_devices(spacious + full, binary=binary)
     checker.stage = "with full disks"
     checker.check_committed_jobs(spacious)
     mesh.stop_devices(full)
     map_concurrently(lambda device: (device.directory / FILLER_PATH).unlink(), full)
     mesh.start_devices(full)
-    checker.check_whole_mesh(devices)
+    checker.check_whole_mesh(spacious + full)
+    return checker
+
+
+def run_full_disks_leave(workload: Workload, old_binary: Path, binary: Path) -> Checker:
+    """Directly after the upgrade, new devices replace all holders of overflow and standby copies."""
+    mesh, (checker, spacious, full) = workload.mesh, create_overflow_copies(workload, old_binary)
+    successors = [mesh.add_device(binary) for _ in spacious]
+    mesh.start_devices(spacious + full + successors, binary=binary)
+    for device in spacious:
+        device.run_command("leave", expected_codes=[0])
+        mesh.stop_devices([device])
+    checker.stage = "after the holders have left"
+    checker.check_committed_jobs(successors)
+    return checker
+
+
+def run_full_disks_late(workload: Workload, old_binary: Path, binary: Path) -> Checker:
+    """The holders of overflow and standby copies return after the others have had time to change the placement."""
+    mesh, (checker, spacious, full) = workload.mesh, create_overflow_copies(workload, old_binary)
+    successors = [mesh.add_device(binary) for _ in spacious]
+    mesh.start_devices(spacious[:1] + full + successors, binary=binary)
+    time.sleep(2 * PLACEMENT_UPGRADE_DELAY_S)
+    mesh.start_devices(spacious[1:], binary=binary)
+    checker.stage = "after the holders have returned"
+    checker.check_committed_jobs(successors)
     return checker
 
 
@@ -211,6 +242,8 @@ SCENARIOS: dict[str, Callable[[Workload, Path, Path], Checker]] = {
     "late-minority": run_late_minority,
     "late-majority": run_late_majority,
     "full-disks": run_full_disks,
+    "full-disks-leave": run_full_disks_leave,
+    "full-disks-late": run_full_disks_late,
 }
 
 
