@@ -169,6 +169,28 @@ func TestLeaderThatReachesOneMemberWorksThroughItAndNamesIt(t *testing.T) {
 	waitForMesh(t, "the repair", devices)
 }
 
+func TestDevicesThatReceiveNothingAreNamedOnBothSides(t *testing.T) {
+	network := newFieldNetwork(t)
+	devices := network.startMesh(4)
+	evicted, newcomer := devices[3], network.connectDevice()
+	for _, d := range []*fieldDevice{evicted, newcomer} {
+		d.setInputRules("iifname eth0 drop")
+	}
+	newcomer.startNode(executable, []string{"--peer", "192.0.2.1:7420"}, nil)
+	waitUntil(t, "a member lists both devices", func() bool { return bytes.Count(devices[0].runCeres("peers"), []byte("shut out")) == 2 })
+	requireContains(t, devices[0].waitForProblem("devices_shut_out", client.SeverityWarning).Cause, "192.0.2.4:7420", "192.0.2.5:7420 receives no reply")
+	evicted.waitForProblem("no_majority", client.SeverityError)
+	newcomer.waitForProblem("not_member", client.SeverityError)
+	requireContains(t, string(evicted.runCeres("peers")), " none")
+
+	evicted.setInputRules()
+	newcomer.setInputRules()
+	waitForMesh(t, "the repair", append(devices, newcomer))
+	if problems := devices[0].getStatus().Problems; slices.ContainsFunc(problems, func(problem client.Problem) bool { return problem.Code == "devices_shut_out" }) {
+		t.Errorf("problems are %v; expected no devices_shut_out", problems)
+	}
+}
+
 func TestDeviceThatLosesLargePacketsWorksAndNamesCause(t *testing.T) {
 	devices := newFieldNetwork(t).startMesh(3)
 	limited := devices[2]

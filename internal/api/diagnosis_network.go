@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 )
 
 const (
+	maxLabelCount     = 3
 	remedyBlockedPath = "let UDP traffic to the mesh port pass between this device and any member that reaches them: check firewalls and routes"
 	remedyOpenDevice  = "give two devices an address that all sites can reach, or forward the mesh port to them and pass --advertise"
 )
@@ -57,6 +59,26 @@ func diagnoseRelays(report *routing.Report, view node.View) (problems []client.P
 	return problems
 }
 
+// diagnoseShutOut is the other side of not_member and peers_unreachable.
+func diagnoseShutOut(applicants []reachability.Applicant) []client.Problem {
+	if len(applicants) == 0 {
+		return nil
+	}
+	var causes []string
+	for _, applicant := range applicants[:min(len(applicants), maxLabelCount)] {
+		causes = append(causes, fmt.Sprintf("%.8s at %s %s", applicant.Member.Device, applicant.Member.Address, [...]string{
+			reachability.RequestHello:    "receives no reply",
+			reachability.RequestIsolated: "reaches no majority",
+			reachability.RequestJoin:     "has not been admitted",
+		}[applicant.Kind]))
+	}
+	return []client.Problem{{
+		Code: "devices_shut_out", Severity: client.SeverityWarning,
+		Cause:  fmt.Sprintf("running devices that keep asking to join: %d (%s)", len(applicants), strings.Join(causes, "; ")),
+		Remedy: "`ceres peers` lists them; unless they are only queued after a mass start, run `ceres doctor` there, and let UDP traffic to their mesh ports pass",
+	}}
+}
+
 // diagnoseNetwork reports the checks of the paths that have failed, and the --peer names that do not resolve.
 func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Problem) {
 	paths := &status.Paths
@@ -64,7 +86,6 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 		if len(result.Failed) == 0 {
 			return
 		}
-		const maxLabelCount = 3
 		labels := labelDevices(result.Failed[:min(len(result.Failed), maxLabelCount)], view)
 		if len(result.Failed) > maxLabelCount {
 			labels = append(labels, "...")
@@ -92,7 +113,7 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 	}
 	addProblem("address_unreachable", paths.ListedAddress, false,
 		fmt.Sprintf("answer this device but cannot reach its advertised address %s, so first contacts need a relay", status.Address), remedy)
-	problems = append(problems, diagnoseRelays(&status.Routing, view)...)
+	problems = slices.Concat(problems, diagnoseRelays(&status.Routing, view), diagnoseShutOut(status.ShutOutDevices))
 	if len(status.LookupFailures) > 0 {
 		problems = append(problems, client.Problem{
 			Code: "peer_unresolved", Severity: client.SeverityWarning, Cause: strings.Join(status.LookupFailures, "; "),

@@ -15,7 +15,7 @@ type peersCommand struct{ clientFlags }
 func (*peersCommand) Help() string {
 	return `Shows the latest view that this device has installed. Without a majority, that view may be out of date.
 
-Members with the same SITE number are in one camp. PATH is how this device sends to a member: direct, via the first relay, or none if nothing answers.
+Members with the same SITE number are in one camp. PATH is how this device sends to a member: direct, via the first relay, or none if nothing answers. A remote member is behind a slow or distant link. A device that is shut out keeps asking this one to admit it.
 
 Example:
 
@@ -33,13 +33,20 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
 	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "SITE", "PATH", "NAME"}}
 	var sites []string
-	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
+	isShutOut := func(peer client.Peer) bool {
+		return slices.ContainsFunc(view.ShutOutPeers, func(other client.Peer) bool { return other.DeviceID == peer.DeviceID })
+	}
+	for _, peer := range slices.Concat(view.Peers, slices.DeleteFunc(view.AbsentPeers, isShutOut), view.ShutOutPeers) {
 		state := "member"
 		switch {
 		case peer.Self:
 			state = "this device"
+		case isShutOut(peer):
+			state = "shut out"
 		case peer.Absent:
 			state = "absent"
+		case peer.Remote:
+			state = "remote"
 		}
 		if !slices.Contains(sites, peer.Site) {
 			sites = append(sites, peer.Site)

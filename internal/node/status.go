@@ -101,6 +101,7 @@ type Status struct {
 	Paths          reachability.Report
 	LookupFailures []string
 	Routing        routing.Report
+	ShutOutDevices []reachability.Applicant
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion         error
 	IsExclusionRecent bool
@@ -138,6 +139,7 @@ func (n *Node) GetStatus() Status {
 		status.Device, status.JoinError = d.device.ID, context.Cause(d.context).Error()
 	}
 	status.DeviceName, status.Routing = n.config.Name, d.transport.GetRoutingReport()
+	status.ShutOutDevices = d.listShutOutDevices(status.HasMajority)
 	traffic, freeSize := d.transport.GetCounters(), d.disk.getFreeSize()
 	status.Counters = Counters{
 		Submissions:         n.counters.submissions.Load(),

@@ -93,6 +93,9 @@ func (d *driver) handleMessages(messages []transport.Message) {
 			counters.malformedMessages.Add(1)
 			continue
 		}
+		if join, isJoin := envelope.Message.(*wire.Join); isJoin {
+			d.recordJoin(join.Member)
+		}
 		events = append(events, event{from: message.From, envelope: envelope, size: len(message.Payload)})
 		if wire.IsBulk(envelope.Message) {
 			counters.repairBytesReceived.Add(uint64(len(message.Payload)))

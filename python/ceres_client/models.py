@@ -790,6 +790,8 @@ class Peer(TypedDict):
     """How the node sends to a present peer."""
     relay_id: NotRequired[str]
     """The device ID of the first relay on a relayed path."""
+    remote: NotRequired[bool]
+    """Its site is behind a much slower or longer link than most."""
     self: bool
     site: NotRequired[str]
     """An opaque ID that the peers of one site share."""
@@ -805,3 +807,4 @@ class View(TypedDict):
     epoch: int
     group_size: int
     peers: list[Peer]
+    shut_out_peers: NotRequired[list[Peer]]

@@ -21,6 +21,7 @@
 //     split datagrams to each other into pieces of 512 bytes, which fit an MTU of 576.
 //   - address_unreachable: echoes to the advertised address are lost. If most peers agree, the device
 //     asks for relays. One that has relays and no --advertise omits this check.
+//   - devices_shut_out: devices have asked this member to admit them for 20 s, in vain.
 //   - peer_unresolved: the lookup of a --peer fails. The device retries it, and uses its other
 //     contacts.
 //

@@ -74,6 +74,8 @@ type Config struct {
 	OnRejected func(address netip.AddrPort, reason error)
 	// OnSiteDetected, if set, runs on a goroutine of its own after each change of GetDetectedSite.
 	OnSiteDetected func()
+	// OnHandshake, if set, reports each hello and each proof of an admitted device. It must not call the transport.
+	OnHandshake func(from model.Peer, isProven bool)
 	// OnCloned, if set, runs on a goroutine of its own; see routing.Host.ReportClone.
 	OnCloned func()
 }

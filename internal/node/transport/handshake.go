@@ -143,6 +143,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
 	s, isKnown := t.findOrDeriveSession(device, process.incarnation)
 	if message.answered.isZero() {
+		t.reportHandshake(device, d.route, false)
 		if !message.challenge.isZero() {
 			t.sendHandshake(d.route, t.issueChallenge(0, now), s, message.challenge)
 		}
@@ -151,6 +152,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	if !t.verifyProof(s, &message, d, now) {
 		return
 	}
+	t.reportHandshake(device, d.route, true)
 	delete(t.refusedDevices, device.id)
 	if !isKnown {
 		delete(t.candidates, device.id)
@@ -165,6 +167,12 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	}
 	t.recordRunningProcess(s, message.answered.getIssueTime(), now)
 	t.completeHandshakes(s, message.answered.getHandshakeID(), now)
+}
+
+func (t *Transport) reportHandshake(device *remoteDevice, path route, isProven bool) {
+	if t.onHandshake != nil {
+		t.onHandshake(model.Peer{Device: device.id, Address: path.remote.String()}, isProven)
+	}
 }
 
 func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.Incarnation) (s *session, isKnown bool) {
