@@ -32,18 +32,27 @@ type Header struct {
 	Source, Destination NodeID
 	// HopLimit is the number of relays that may still pass the datagram on.
 	HopLimit uint8
+	// IsAwaited means that a job waits for the datagram; see NeedsSecondCopy.
+	IsAwaited bool
+}
+
+// NeedsSecondCopy reports whether a relayed datagram is sent to hop twice. Gateways add two hops inside sites to a
+// path, which would triple its loss, and a second copy there costs no backhaul.
+func (r *Router) NeedsSecondCopy(header Header, hop model.DeviceID) bool {
+	return header.IsAwaited && r.isInOwnSite(GetNodeID(hop))
 }
 
 // Append appends HeaderSize bytes.
 func (h Header) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Source))
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(h.Destination)), h.HopLimit)
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(h.Destination)), h.HopLimit<<1|packFlags(&h.IsAwaited))
 }
 
 // DecodeHeader returns the header at the start of data, and the bytes after it.
 func DecodeHeader(data []byte) (header Header, rest []byte, isValid bool) {
 	d := decoder{data: data}
 	header = Header{Source: d.readNodeID(), Destination: d.readNodeID(), HopLimit: d.readByte()}
+	header.HopLimit, header.IsAwaited = header.HopLimit>>1, header.HopLimit&1 != 0
 	return header, d.data, !d.isMalformed && header.HopLimit < MaxHopCount
 }
 

@@ -129,7 +129,8 @@
 //   - 3 probe: options (1): 1 full size, 2 echo to the listed address, 4 in pieces; padding.
 //   - 4 echo: the options (1), size (1) and value of the probe's source address; padding.
 //   - 5 routing: a message of package routing. It has a datagram of its own.
-//   - 6 relay: source (8), destination (8), remaining hops (1), a datagram. The channel gives its priority.
+//   - 6 relay: source (8), destination (8), remaining hops (7 bits), awaited (1 bit), a datagram. The channel
+//     gives its priority.
 //
 // # Bounds
 //

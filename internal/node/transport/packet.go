@@ -60,7 +60,9 @@ type packet struct {
 	flow    flow
 	// isRedundant makes sealPacket queue a second copy.
 	isRedundant bool
-	size        int
+	// isAwaited becomes routing.Header.IsAwaited on a relayed path.
+	isAwaited bool
+	size      int
 	// data has room for a long header in front of the frames of a full datagram with a short one.
 	data [MaxDatagramSize + dataHeaderSize + routing.HeaderSize]byte
 }
@@ -70,7 +72,7 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
 	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
-	p.carrier, p.content, p.flow, p.isRedundant = path.carrier, contentMessages, 0, false
+	p.carrier, p.content, p.flow, p.isRedundant, p.isAwaited = path.carrier, contentMessages, 0, false, false
 	return p
 }
 

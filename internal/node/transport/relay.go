@@ -183,8 +183,9 @@ func (t *Transport) queuePacket(p *packet) {
 		t.sealed[p.class].push(p)
 		return
 	}
-	now := t.clock.now()
-	t.sendToHop(t.router.SelectFirstHop(destination, now), t.router.MakeHeader(destination), p, now)
+	now, header := t.clock.now(), t.router.MakeHeader(destination)
+	header.IsAwaited = p.isAwaited
+	t.sendToHop(t.router.SelectFirstHop(destination, now), header, p, now)
 }
 
 // sendToHop sends the datagram in inner to hop, which may be nil, behind header. It releases inner.
@@ -213,6 +214,9 @@ func (t *Transport) sendToHop(hop *model.Peer, header routing.Header, inner *pac
 	copy(body[len(header.Append(body[:0])):], inner.data[:inner.size])
 	inner.release()
 	t.encryptPacket(s, outer, usesShortHeader)
+	if t.router.NeedsSecondCopy(header, hop.Device) {
+		t.queueSecondCopy(s, outer)
+	}
 	t.queueSealedPacket(s, outer)
 }
 

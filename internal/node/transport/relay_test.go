@@ -64,6 +64,18 @@ func TestFullRelayedMessageTakesOneDatagram(t *testing.T) {
 	}
 }
 
+// All three devices are in one site.
+func TestAwaitedMessageCrossesEachLocalHopTwiceAndArrivesOnce(t *testing.T) {
+	a, relay, b := startRelayedPair(t)
+	a.SendAwaited(b.peer, Control, []byte("text"))
+	a.Flush()
+	b.expectText(t, a, "text")
+	waitUntil(t, "each hop has dropped one copy", func() bool {
+		return relay.GetCounters().Drops["replay"] == 1 && b.GetCounters().Drops["replay"] == 1
+	})
+	b.expectNoMessage(t)
+}
+
 func TestRestartedDeviceIsReachedThroughTheRelay(t *testing.T) {
 	a, _, b := startRelayedPair(t)
 	b.SetIncarnation(identity.NewIncarnation())

@@ -20,16 +20,21 @@ const (
 // guarantees no delivery. The message goes to the process that now runs
 // to.Device. If only to.Address is set, it goes to any admitted device there.
 func (t *Transport) Send(to *model.Peer, channel Channel, payload []byte) {
-	t.sendMessage(to, channel, payload, false)
+	t.sendMessage(to, channel, payload, false, false)
 }
 
 // SendRedundantly is Send, but transmits the datagram twice if payload fits one and needs no handshake.
 // The receiver's replay window drops the later copy.
 func (t *Transport) SendRedundantly(to *model.Peer, channel Channel, payload []byte) {
-	t.sendMessage(to, channel, payload, len(payload) <= MaxDatagramPayload)
+	t.sendMessage(to, channel, payload, true, false)
 }
 
-func (t *Transport) sendMessage(to *model.Peer, channel Channel, payload []byte, isRedundant bool) {
+// SendAwaited is Send, but a relayed path transmits the datagram twice on its hops inside sites.
+func (t *Transport) SendAwaited(to *model.Peer, channel Channel, payload []byte) {
+	t.sendMessage(to, channel, payload, false, true)
+}
+
+func (t *Transport) sendMessage(to *model.Peer, channel Channel, payload []byte, isRedundant, isAwaited bool) {
 	if len(payload) > MaxMessageSize {
 		t.counters.countDrop(dropTooLarge)
 		return
@@ -42,8 +47,9 @@ func (t *Transport) sendMessage(to *model.Peer, channel Channel, payload []byte,
 	now := t.clock.now()
 	if s := t.selectSession(to, now); s != nil {
 		t.queueForDevice(s, channel, payload, now)
-		if isRedundant {
-			s.getActiveSession().open[messageClasses[channel]].isRedundant = true
+		if len(payload) <= MaxDatagramPayload {
+			p := s.getActiveSession().open[messageClasses[channel]]
+			p.isRedundant, p.isAwaited = p.isRedundant || isRedundant, p.isAwaited || isAwaited
 		}
 	} else if to.Device != (model.DeviceID{}) || !t.router.SkipsContact(to.Address, now) {
 		t.queueBehindHandshake(to, channel, payload, now)
@@ -175,12 +181,17 @@ func (t *Transport) sealOpenPackets() {
 func (t *Transport) sealPacket(s *session, p *packet) {
 	t.encryptPacket(s, p, s.hasReceivedData() && !t.isSplitting)
 	if p.isRedundant {
-		duplicate := newPacket(p.getRoute(), p.class, p.size)
-		duplicate.content = contentSecondCopy
-		copy(duplicate.data[:], p.data[:p.size])
-		t.queueSealedPacket(s, duplicate)
+		p.isAwaited = false
+		t.queueSecondCopy(s, p)
 	}
 	t.queueSealedPacket(s, p)
+}
+
+func (t *Transport) queueSecondCopy(s *session, p *packet) {
+	duplicate := newPacket(p.getRoute(), p.class, p.size)
+	duplicate.content, duplicate.flow = contentSecondCopy, p.flow
+	copy(duplicate.data[:], p.data[:p.size])
+	t.queueSealedPacket(s, duplicate)
 }
 
 func (t *Transport) queueSealedPacket(s *session, p *packet) {

@@ -51,6 +51,8 @@ type hop struct {
 	isTransit             bool
 	class                 messageClass
 	datagramCount         int
+	// isDelivered is shared by the two copies on this hop, if there are two.
+	isDelivered *bool
 }
 
 func (p *process) startRouter() {
@@ -168,7 +170,8 @@ func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
 	targets := make([]*model.Peer, 0, 2)
 	target, destination := d.selectTarget(to)
 	if target == nil {
-		arrival.hop = &hop{d.router.MakeHeader(destination), d.peer, d.device.slot.site, d.device.slot.site, false, class, datagramCount}
+		arrival.hop = &hop{d.router.MakeHeader(destination), d.peer, d.device.slot.site, d.device.slot.site, false, class, datagramCount, nil}
+		arrival.hop.header.IsAwaited = wire.IsAwaitedFromAll(envelope.Message) && arrival.isDelivered == nil && datagramCount == 1
 		arrival.size += datagramCount * relayOverhead
 		target = d.router.SelectFirstHop(destination, d.getTime())
 	} else if heard := d.directPeers[to.Device]; heard != nil && heard.Address != target.Address {
@@ -180,7 +183,16 @@ func (d *pathDriver) sendEnvelope(to *model.Peer, envelope wire.Envelope) {
 	}
 	for _, target := range append(targets, target) {
 		d.addressArrival(&arrival, target)
+		d.transmitHopCopy(target, arrival)
 		d.transmitCopies(target, arrival, class, datagramCount)
+	}
+}
+
+// transmitHopCopy sends the additional copy of a relayed message, if the router asks for one.
+func (d *pathDriver) transmitHopCopy(target *model.Peer, arrival event) {
+	if arrival.hop != nil && d.router.NeedsSecondCopy(arrival.hop.header, target.Device) {
+		arrival.hop.isDelivered = new(bool)
+		d.transmitCopy(target, arrival, arrival.hop.class, 1)
 	}
 }
 
@@ -206,7 +218,11 @@ func (d *pathDriver) acceptArrival(e *event) bool {
 		}
 		return true
 	}
+	if !(&event{isDelivered: e.hop.isDelivered}).claimDelivery() {
+		return false
+	}
 	next := *e.hop
+	next.isDelivered = nil
 	if site != next.otherSite {
 		next.isTransit, next.otherSite = next.otherSite != next.originSite, site
 	}
@@ -220,6 +236,7 @@ func (d *pathDriver) acceptArrival(e *event) bool {
 		arrival := *e
 		arrival.kind, arrival.hop = eventArrival, &next
 		d.addressArrival(&arrival, target)
+		d.transmitHopCopy(target, arrival)
 		d.transmitCopy(target, arrival, next.class, next.datagramCount)
 	default:
 		d.traceLoss(next.origin, e.envelope, "no route from that device")

@@ -58,6 +58,24 @@ func TestPunchedHolesKeepTrafficAwayFromThirdSites(t *testing.T) {
 	})
 }
 
+// Every hop loses 1%, and a path through two gateways has three.
+func TestPunchedHolesKeepTheTailNearThatOfARoutedNetwork(t *testing.T) {
+	t.Parallel()
+	var tails []time.Duration
+	for _, kind := range []siteKind{siteRouted, sitePreservingNAT} {
+		requireNoFailure(t, func(s *simulation) {
+			s.formCamps(10, topology{}, slices.Repeat([]siteKind{kind}, 7)...)
+			s.options.JobRate = 200
+			s.startLoad(s.getHeadlineLoad(), 15*time.Second)
+			s.runFor(16 * time.Second)
+			tails = append(tails, getQuantile(s.listLatencies(s.now-11*time.Second, s.now), 0.99))
+		})
+	}
+	if 10*tails[1] > 12*tails[0] {
+		t.Errorf("p99 is %v behind NAT, and %v on a routed network; expected at most 1.2 times that", tails[1], tails[0])
+	}
+}
+
 func TestMappingsOfANATDoNotGrowWithItsSite(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
