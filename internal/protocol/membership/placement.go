@@ -17,7 +17,7 @@ func (l *leader) choosePlacementLimits(change *model.ViewChange) model.Placement
 	if l.hasEarlierPlacement() && !l.isPlacementUpgradeDue() {
 		return l.env.View.Parameters.PlacementLimits
 	}
-	return l.env.View.ChoosePlacementLimits(change, l.env.Tuning.MaxHeldShare, l.env.Tuning.MaxGroupSiteCount)
+	return l.env.View.ChoosePlacementLimits(change, l.env.Tuning.MaxHeldShare)
 }
 
 // SetShardLimit changes this process's limit (C9). Its entry in the view follows.

@@ -79,14 +79,13 @@ func (f *fleet) chooseMaxSiteMembers(current, groupSize int, maxShare float64) i
 
 // ChoosePlacementLimits returns the limits for the view that change leads to. No member is
 // expected to hold more than maxShare of the shards for being stable.
-func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64, maxSiteCount int) model.PlacementLimits {
+func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64) model.PlacementLimits {
 	f, limits := v.countFleet(change), v.Parameters.PlacementLimits
 	if f.memberCount <= v.GroupSize {
 		return model.PlacementLimits{HasTiers: true}
 	}
 	maxSiteShare := maxLoadFactor * float64(v.GroupSize) / float64(f.memberCount)
 	limits.HasTiers, limits.MaxSiteMembers = true, uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, maxSiteShare))
-	f.chooseSiteWeights(&limits, v.GroupSize, maxSiteCount)
 	maxShare = min(maxShare, maxSiteShare)
 	// A lost or cut-off part of the mesh raises maxShare. Following that would move shards just when repair has most to do.
 	maxCount := min(1, maxShare) * model.ShardCount

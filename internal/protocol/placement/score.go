@@ -14,11 +14,10 @@ const weightShift = 32
 
 // The lowest weighted score of each tier. A member enters a group only for lack of members of higher tiers.
 const (
-	tierExcluded  uint64 = iota << weightShift // no copy and no disk space; only in a group that would otherwise be empty
-	tierShed                                   // a copy, but no disk space
-	tierRemote                                 // a slow or distant link
-	tierSlow                                   // a slow disk
-	tierOtherSite                              // its site has no slot in the shard
+	tierExcluded uint64 = iota << weightShift // no copy and no disk space; only in a group that would otherwise be empty
+	tierShed                                  // a copy, but no disk space
+	tierRemote                                // a slow or distant link
+	tierSlow                                  // a slow disk
 	tierOrdinary
 )
 
@@ -43,8 +42,6 @@ type scorer struct {
 	tier      uint64
 	isLowered bool
 	limit     *model.ShardLimit
-	// slotCounts is nil unless the member is ordinary only in the shards with a nonzero count.
-	slotCounts []uint8
 }
 
 func (v *View) makeScorer(member *model.Member) scorer {
@@ -60,15 +57,6 @@ func (v *View) makeScorer(member *model.Member) scorer {
 		s.tier, s.isLowered = tierRemote, true
 	} else if member.IsSlow {
 		s.tier = tierSlow
-	} else if v.siteSlots == nil {
-		return s
-	} else if slots := v.siteSlots[member.GetSiteID()]; slots != nil {
-		s.slotCounts = slots.counts
-		if member.IsStable() {
-			s.maxUnraised = math.MaxUint64 - uint64(min(model.ShardCount, 3*int(v.Parameters.StableShardCount)*len(v.siteSlots)/int(v.Parameters.GroupSiteCount)))*(math.MaxUint64/model.ShardCount)
-		}
-	} else {
-		s.tier, s.isLowered = tierOtherSite, true
 	}
 	return s
 }
@@ -79,8 +67,6 @@ func (s *scorer) computeUnlimitedScore(shard model.Shard) uint64 {
 	switch {
 	case s.isLowered:
 		return s.tier | score>>weightShift
-	case s.slotCounts != nil && s.slotCounts[shard] == 0:
-		return tierOtherSite | score>>weightShift
 	case score > s.maxUnraised:
 		return ^(^score >> weightShift)
 	}
