@@ -17,7 +17,31 @@ func (l *leader) choosePlacementLimits(change *model.ViewChange) model.Placement
 	if l.hasEarlierPlacement() && !l.isPlacementUpgradeDue() {
 		return l.env.View.Parameters.PlacementLimits
 	}
-	return l.env.View.ChoosePlacementLimits(change, l.env.Tuning.MaxHeldShare)
+	moveCount := 0
+	if l.isSiteMoveAllowed() {
+		moveCount, l.siteMovedAt = l.env.Tuning.SiteMoveCount, l.env.Now()
+	}
+	return l.env.View.ChoosePlacementLimits(change, l.env.Tuning.MaxHeldShare, moveCount)
+}
+
+// isSiteMoveAllowed waits for a mesh of nearly its field size, because the sites that remain in a partition are no lasting state.
+func (l *leader) isSiteMoveAllowed() bool {
+	env := l.env
+	return env.Now()-l.siteMovedAt >= env.Tuning.SiteMoveInterval && 5*env.View.PresentCount >= 4*env.View.FieldSize && !env.IsCongested()
+}
+
+// isPlacementChangeDue reports whether the placement needs a view although no member has changed.
+func (l *leader) isPlacementChangeDue() bool {
+	view, tuning := l.env.View, &l.env.Tuning
+	if l.hasEarlierPlacement() || !l.isSiteMoveAllowed() {
+		return l.isPlacementUpgradeDue()
+	}
+	if slots := view.ChoosePlacementLimits(&model.ViewChange{}, tuning.MaxHeldShare, tuning.SiteMoveCount).SiteSlots; slots != view.Parameters.SiteSlots {
+		l.env.Logger.Info("changing the site slots", "shard_count", slots.ShardCount, "site_count", slots.SiteCount)
+		return true
+	}
+	l.siteMovedAt = l.env.Now()
+	return false
 }
 
 // SetShardLimit changes this process's limit (C9). Its entry in the view follows.

@@ -18,13 +18,14 @@ const (
 
 // fleet counts the present members that are neither slow nor remote.
 type fleet struct {
-	memberCount, stableCount int
+	memberCount  int
+	stableCounts map[model.SiteID]int
 	// keptCounts has, for each member of each site, the shards that its ShardLimit keeps, on the scale of model.ShardCount.
 	keptCounts map[model.SiteID][]int
 }
 
 func (v *View) countFleet(change *model.ViewChange) fleet {
-	f, entries := fleet{keptCounts: make(map[model.SiteID][]int)}, v.makeEntries(change)
+	f, entries := fleet{stableCounts: make(map[model.SiteID]int), keptCounts: make(map[model.SiteID][]int)}, v.makeEntries(change)
 	addMember := func(member *model.Member) {
 		if member == nil || member.IsAbsent() || member.IsSlow || member.IsRemote {
 			return
@@ -36,7 +37,7 @@ func (v *View) countFleet(change *model.ViewChange) fleet {
 		f.memberCount++
 		f.keptCounts[site] = append(f.keptCounts[site], keptCount)
 		if member.IsStable() {
-			f.stableCount++
+			f.stableCounts[site]++
 		}
 	}
 	for _, member := range v.Members {
@@ -78,18 +79,19 @@ func (f *fleet) chooseMaxSiteMembers(current, groupSize int, maxShare float64) i
 }
 
 // ChoosePlacementLimits returns the limits for the view that change leads to. No member is
-// expected to hold more than maxShare of the shards for being stable.
-func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64) model.PlacementLimits {
+// expected to hold more than maxShare of the shards for being stable. moveCount shards may gain or lose their site slots.
+func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64, moveCount int) model.PlacementLimits {
 	f, limits := v.countFleet(change), v.Parameters.PlacementLimits
 	if f.memberCount <= v.GroupSize {
 		return model.PlacementLimits{HasTiers: true}
 	}
-	maxSiteShare := maxLoadFactor * float64(v.GroupSize) / float64(f.memberCount)
-	limits.HasTiers, limits.MaxSiteMembers = true, uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, maxSiteShare))
-	maxShare = min(maxShare, maxSiteShare)
+	maxMemberShare := maxLoadFactor * float64(v.GroupSize) / float64(f.memberCount)
+	limits.HasTiers, limits.MaxSiteMembers = true, uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, maxMemberShare))
+	maxShare = min(maxShare, maxMemberShare)
+	limits.SiteSlots = v.chooseSiteSlots(&f, maxShare, moveCount)
 	// A lost or cut-off part of the mesh raises maxShare. Following that would move shards just when repair has most to do.
 	maxCount := min(1, maxShare) * model.ShardCount
-	if count := float64(limits.StableShardCount); f.stableCount > 0 && (count > maxCount*limitSlack || count < maxCount/2) {
+	if count := float64(limits.StableShardCount); len(f.stableCounts) > 0 && (count > maxCount*limitSlack || count < maxCount/2) {
 		limits.StableShardCount = uint16(math.Ceil(maxCount))
 	}
 	return limits

@@ -11,7 +11,7 @@ import (
 const testMaxShare = 0.25
 
 func applyWithLimits(view *View, change *model.ViewChange) *View {
-	change.Parameters = model.ViewParameters{MaxFlatSize: 16, PlacementLimits: view.ChoosePlacementLimits(change, testMaxShare)}
+	change.Parameters = model.ViewParameters{MaxFlatSize: 16, PlacementLimits: view.ChoosePlacementLimits(change, testMaxShare, 0)}
 	return view.ApplyChange(change)
 }
 

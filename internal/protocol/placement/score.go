@@ -14,10 +14,11 @@ const weightShift = 32
 
 // The lowest weighted score of each tier. A member enters a group only for lack of members of higher tiers.
 const (
-	tierExcluded uint64 = iota << weightShift // no copy and no disk space; only in a group that would otherwise be empty
-	tierShed                                  // a copy, but no disk space
-	tierRemote                                // a slow or distant link
-	tierSlow                                  // a slow disk
+	tierExcluded  uint64 = iota << weightShift // no copy and no disk space; only in a group that would otherwise be empty
+	tierShed                                   // a copy, but no disk space
+	tierRemote                                 // a slow or distant link
+	tierSlow                                   // a slow disk
+	tierOtherSite                              // its site has no slot in the shard
 	tierOrdinary
 )
 
@@ -42,6 +43,10 @@ type scorer struct {
 	tier      uint64
 	isLowered bool
 	limit     *model.ShardLimit
+	// In the first slotShardCount shards, the member is ordinary only if slots, which may be nil, has a nonzero count.
+	slotShardCount int
+	slots          *siteSlots
+	isStable       bool
 }
 
 func (v *View) makeScorer(member *model.Member) scorer {
@@ -57,17 +62,27 @@ func (v *View) makeScorer(member *model.Member) scorer {
 		s.tier, s.isLowered = tierRemote, true
 	} else if member.IsSlow {
 		s.tier = tierSlow
+	} else if count := v.Parameters.SiteSlots.ShardCount; count > 0 {
+		s.slotShardCount, s.slots, s.isStable = int(count), v.siteSlots[member.GetSiteID()], member.IsStable()
 	}
 	return s
 }
 
 // computeUnlimitedScore returns the weighted score that the member would have without its limit.
 func (s *scorer) computeUnlimitedScore(shard model.Shard) uint64 {
-	score := computeScore(s.seed, uint64(shard))
+	score, maxUnraised := computeScore(s.seed, uint64(shard)), s.maxUnraised
+	if int(shard) < s.slotShardCount {
+		if s.slots == nil || s.slots.counts[shard] == 0 {
+			return tierOtherSite | score>>weightShift
+		}
+		if s.isStable {
+			maxUnraised = s.slots.maxUnraised
+		}
+	}
 	switch {
 	case s.isLowered:
 		return s.tier | score>>weightShift
-	case score > s.maxUnraised:
+	case score > maxUnraised:
 		return ^(^score >> weightShift)
 	}
 	return max(score, s.tier)

@@ -37,6 +37,14 @@ func selectBySorting(view *View, shard model.Shard) []*model.Member {
 	}
 	var withinLimit, beyondLimit []*model.Member
 	counts := map[model.SiteID]uint8{}
+	members = slices.DeleteFunc(members, func(member *model.Member) bool {
+		site := member.GetSiteID()
+		hasSlot := view.Parameters.HasTiers && view.hasSiteSlots(shard) && getScore(member) >= tierOrdinary && counts[site] < view.siteSlots[site].counts[shard]
+		if hasSlot {
+			withinLimit, counts[site] = append(withinLimit, member), counts[site]+1
+		}
+		return hasSlot
+	})
 	for _, member := range members {
 		counts[member.GetSiteID()]++
 		if limit := view.Parameters.MaxSiteMembers; limit == 0 || counts[member.GetSiteID()] <= limit {
@@ -45,7 +53,7 @@ func selectBySorting(view *View, shard model.Shard) []*model.Member {
 			beyondLimit = append(beyondLimit, member)
 		}
 	}
-	return slices.Concat(withinLimit, beyondLimit)[:min(view.GroupSize, len(members))]
+	return slices.Concat(withinLimit, beyondLimit)[:min(view.GroupSize, len(withinLimit)+len(beyondLimit))]
 }
 
 // omitRanking removes the only field that depends on the earlier views.
@@ -71,6 +79,20 @@ func drawShardLimit(t *rapid.T, shardCount model.Shard) *model.ShardLimit {
 	return limit
 }
 
+// drawSiteSlots lists most sites of view, and one without members.
+func drawSiteSlots(t *rapid.T, view *View) model.SiteSlots {
+	if rapid.Bool().Draw(t, "hasNoSlots") {
+		return model.SiteSlots{}
+	}
+	var weights []model.SiteWeight
+	for _, site := range append([]Site{{ID: 1}}, view.ListSites()...) {
+		if weight := rapid.Uint16Range(0, 5).Draw(t, "weight"); weight > 0 {
+			weights = append(weights, model.SiteWeight{Site: site.ID, Weight: weight, IsStableFirst: weight%2 == 0})
+		}
+	}
+	return model.SiteSlots{ShardCount: 24, SiteCount: rapid.Uint8Range(4, 7).Draw(t, "siteCount"), Weights: model.EncodeSiteWeights(weights)}
+}
+
 func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 	const shardCount = 32
 	rapid.Check(t, func(t *rapid.T) {
@@ -81,6 +103,10 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 				change.Parameters.StableShardCount = rapid.SampledFrom([]uint16{1, 1024, model.ShardCount}).Draw(t, "stableShardCount")
 				change.Parameters.MaxSiteMembers = rapid.Uint8Range(0, 4).Draw(t, "maxSiteMembers")
 				change.Parameters.HasTiers = rapid.IntRange(0, 3).Draw(t, "tiers") > 0
+				change.Parameters.SiteSlots = drawSiteSlots(t, view)
+			} else if view.Parameters.SiteSlots.Weights != "" && rapid.Bool().Draw(t, "movesSlots") {
+				change.Parameters = view.Parameters
+				change.Parameters.SiteSlots.ShardCount = rapid.Uint16Range(0, shardCount).Draw(t, "slotShardCount")
 			}
 			if rapid.IntRange(0, 7).Draw(t, "allDisksLow") == 7 {
 				for _, listed := range view.ListPresentMembers() {

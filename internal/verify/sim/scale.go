@@ -31,7 +31,7 @@ func (s *simulation) foundMesh(deviceCount int) {
 	s.foundingCheckpoint = placement.MakeFirstSnapshot(*members[0], s.groupSize)
 	snapshot := *s.foundingCheckpoint
 	snapshot.Members, snapshot.Parameters = members, s.tuning.GetViewParameters()
-	snapshot.Parameters.PlacementLimits = placement.BuildView(&snapshot, 0).ChoosePlacementLimits(&model.ViewChange{}, s.tuning.MaxHeldShare)
+	snapshot.Parameters.PlacementLimits = placement.BuildView(&snapshot, 0).ChoosePlacementLimits(&model.ViewChange{}, s.tuning.MaxHeldShare, s.tuning.ShardCount)
 	s.viewCache.BuildView(&snapshot, s.tuning.ShardCount)
 	s.startStoppedDevices()
 	s.distributeProgram()
