@@ -39,6 +39,8 @@ type scorer struct {
 	seed uint64
 	// maxUnraised is the highest score that the weight of a stable member does not apply to.
 	maxUnraised uint64
+	// maxNeverRaised is the lower of maxUnraised and that of slots.
+	maxNeverRaised uint64
 	// tier applies to the shards that limit keeps. isLowered means that it is below tierOrdinary.
 	tier      uint64
 	isLowered bool
@@ -54,6 +56,7 @@ func (v *View) makeScorer(member *model.Member) scorer {
 	if member.IsStable() {
 		s.maxUnraised -= uint64(v.Parameters.StableShardCount) * (math.MaxUint64 / model.ShardCount)
 	}
+	s.maxNeverRaised = s.maxUnraised
 	if !v.Parameters.HasTiers {
 		return s // All tiers start at 0, as in the releases before them.
 	}
@@ -64,6 +67,9 @@ func (v *View) makeScorer(member *model.Member) scorer {
 		s.tier = tierSlow
 	} else if count := v.Parameters.SiteSlots.ShardCount; count > 0 {
 		s.slotShardCount, s.slots, s.isStable = int(count), v.siteSlots[member.GetSiteID()], member.IsStable()
+		if s.isStable && s.slots != nil {
+			s.maxNeverRaised = min(s.maxUnraised, s.slots.maxUnraised)
+		}
 	}
 	return s
 }

@@ -38,7 +38,8 @@ func (f *fleet) chooseSiteWeights(current *model.SiteSlots, groupSize int, maxSh
 		}
 	}
 	ratio := float64(weightPerMember)
-	if slices.Sort(ratios); len(ratios) > 0 {
+	slices.Sort(ratios)
+	if len(ratios) > 0 {
 		ratio = ratios[len(ratios)/2]
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.keptCounts)) {
