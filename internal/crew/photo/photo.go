@@ -1,7 +1,7 @@
 // Package photo lists the results of triage, so that every device can show a flight.
 //
 // The jobs themselves are the only record: a listing finds them, whoever has sent them and under whichever ID. It
-// carries no outputs. Each output is read once, and its scores are cached. A thumbnail stays in its job's output.
+// carries no outputs. Each output is fetched once, and its scores are cached. A thumbnail stays in its job's output.
 package photo
 
 import (
@@ -36,6 +36,8 @@ const (
 	// readTimeout bounds how long one listing reads new outputs. The next one continues.
 	readTimeout        = 2 * time.Second
 	maxConcurrentReads = 32
+	// copiesPerRead members of a group answer a read with the output, where a listing gets it from one.
+	copiesPerRead = 7
 )
 
 // Photo is a job of triage that has succeeded.
@@ -96,7 +98,7 @@ func (s *Service) List(ctx context.Context, prefix string) (*Listing, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	} else if err == nil {
-		s.readScores(ctx, jobs)
+		s.readScores(ctx, prefix, jobs)
 		s.addPhotos(listing, jobs)
 	}
 	if len(s.listings) == maxListingCount && s.listings[prefix] == nil {
@@ -143,14 +145,44 @@ func hasSucceeded(job *model.ListedJob) bool {
 	return job.Outcome != nil && job.Outcome.Limit == model.LimitNone && job.Outcome.ExitCode == 0
 }
 
-// readScores caches the scores of the newest jobs that lack them. A job that cannot be read now stays pending.
-func (s *Service) readScores(ctx context.Context, jobs []model.ListedJob) {
+// readScores caches the scores of some jobs that lack them. A job that cannot be read now stays pending.
+func (s *Service) readScores(ctx context.Context, prefix string, jobs []model.ListedJob) {
 	if len(s.scores) > 2*MaxJobCount {
 		clear(s.scores)
 	}
 	unread := slices.DeleteFunc(slices.Clone(jobs), func(job model.ListedJob) bool {
 		return !hasSucceeded(&job) || s.scores[job.Outcome.OutputRef.Digest] != nil
 	})
+	if len(unread) > maxConcurrentReads && len(unread)*copiesPerRead > len(jobs) {
+		s.listScores(ctx, prefix, unread)
+	} else {
+		s.readSingleScores(ctx, unread)
+	}
+}
+
+// listScores repeats the listing with outputs, from the first key of unread.
+func (s *Service) listScores(ctx context.Context, prefix string, unread []model.ListedJob) {
+	filter, from := makeFilter(prefix), model.HashJobID(unread[0].ID)
+	filter.IncludesOutputs = true
+	for _, job := range unread {
+		if key := model.HashJobID(job.ID); key.Compare(from) < 0 {
+			from = key
+		}
+	}
+	for deadline := time.Now().Add(readTimeout); from != (model.JobKey{}) && time.Now().Before(deadline); {
+		page, _ := s.device.ListPage(ctx, filter, from) // After a failure, the page is empty and the last.
+		for _, job := range page.Jobs {
+			var scores *client.PhotoScores
+			if IsPhoto(job.Spec.Program.Digest) && hasSucceeded(&job) && json.Unmarshal(job.Outcome.Output, &scores) == nil {
+				s.scores[job.Outcome.OutputRef.Digest] = scores
+			}
+		}
+		from = page.Next
+	}
+}
+
+// readSingleScores reads the newest jobs first.
+func (s *Service) readSingleScores(ctx context.Context, unread []model.ListedJob) {
 	slices.SortFunc(unread, func(left, right model.ListedJob) int {
 		return cmp.Compare(right.Origin.UnixSeconds, left.Origin.UnixSeconds)
 	})

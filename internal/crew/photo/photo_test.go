@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,13 +16,14 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// fakeDevice lists its jobs, without their outputs, as one page that ends at next.
+// fakeDevice lists its jobs as one page that ends at next.
 type fakeDevice struct {
 	event.Device
 	jobs         []model.ListedJob
 	outputs      map[string]string
 	next         model.JobKey
 	listingCount int
+	readCount    atomic.Int32
 }
 
 func (d *fakeDevice) addJob(id, program, output string) {
@@ -31,12 +34,17 @@ func (d *fakeDevice) addJob(id, program, output string) {
 	d.outputs[id] = output
 }
 
-func (d *fakeDevice) ListPage(context.Context, model.ListFilter, model.JobKey) (model.ListPage, error) {
+func (d *fakeDevice) ListPage(_ context.Context, filter model.ListFilter, _ model.JobKey) (model.ListPage, error) {
 	d.listingCount++
-	return model.ListPage{Jobs: d.jobs, Next: d.next}, nil
+	jobs := slices.Clone(d.jobs)
+	for index := 0; index < len(jobs) && filter.IncludesOutputs; index++ {
+		jobs[index].Outcome = &model.Outcome{OutputRef: jobs[index].Outcome.OutputRef, Output: []byte(d.outputs[jobs[index].ID])}
+	}
+	return model.ListPage{Jobs: jobs, Next: d.next}, nil
 }
 
 func (d *fakeDevice) Get(_ context.Context, id string, _ time.Duration) (model.Answer, error) {
+	d.readCount.Add(1)
 	if d.outputs[id] == "" {
 		return model.Answer{State: model.StateUnavailable}, nil
 	}
@@ -78,4 +86,21 @@ func TestListingThatIsFarTooLongEndsAfterItsFirstPage(t *testing.T) {
 	if _, err := NewService(device).List(t.Context(), ""); !errors.Is(err, client.CodeTooLarge) || device.listingCount != 1 {
 		t.Errorf("List returned %v after %d pages; expected too_large after 1", err, device.listingCount)
 	}
+}
+
+func TestFlightIsFetchedByOneListingAndLaterPhotosSingly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := &fakeDevice{outputs: map[string]string{}}
+		s := NewService(device)
+		for _, step := range []struct{ jobCount, readCount int }{{500, 0}, {540, 40}} {
+			for index := len(device.jobs); index < step.jobCount; index++ {
+				device.addJob(fmt.Sprint(index), programName, fmt.Sprintf(`{"blur":%d}`, index))
+			}
+			listing, err := s.List(t.Context(), "")
+			if err != nil || len(listing.Photos) != step.jobCount || int(device.readCount.Load()) != step.readCount {
+				t.Fatalf("List returned %v and %+v after %d reads; expected %+v", err, listing, device.readCount.Load(), step)
+			}
+			time.Sleep(minPause)
+		}
+	})
 }
