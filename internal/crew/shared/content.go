@@ -67,7 +67,8 @@ func (s *Service) StoreContent(ctx context.Context, content []byte, fileName str
 	case answer.Outcome == nil:
 		return newError(client.CodeTimeout, "job %q, which stores the file, has not run within %v; repeating the request is safe", id, contentTimeout)
 	case answer.Outcome.OutputRef != ref:
-		return newError(client.CodeInternal, "job %q has the output %s; expected the file", id, answer.Outcome.OutputRef.Digest)
+		return newError(client.CodeInternal, "job %q, which stores the file, has a wrong output from device %s; "+
+			"repeat the request, on another device if it fails again", id, answer.Outcome.Worker)
 	}
 	return nil
 }
@@ -80,18 +81,29 @@ func formatContentID(digest model.Digest, copyIndex int) string {
 	return fmt.Sprintf("%s%s/%d", contentPrefix, digest, copyIndex)
 }
 
-// findContent returns a committed job whose output has digest.
-func (s *Service) findContent(ctx context.Context, digest model.Digest, copyIndex int) (*model.Answer, error) {
-	answer, err := s.jobs.ReadJob(ctx, formatContentID(digest, copyIndex), 0)
-	if err != nil || answer != nil && answer.Outcome != nil && answer.Outcome.OutputRef.Digest == digest {
-		return answer, err
+// findContent returns the first committed job from copyIndex on whose output has digest, and its index. Without one it
+// returns the first free index. A copy that a faulty worker has committed can never change, so it is skipped.
+func (s *Service) findContent(ctx context.Context, digest model.Digest, copyIndex int) (*model.Answer, int, error) {
+	for ; ; copyIndex++ {
+		answer, err := s.jobs.ReadJob(ctx, formatContentID(digest, copyIndex), 0)
+		switch {
+		case err != nil:
+			return nil, copyIndex, err
+		case answer == nil || answer.Outcome == nil:
+			return nil, copyIndex, s.newMissingContentError(digest)
+		case answer.Outcome.OutputRef.Digest == digest:
+			return answer, copyIndex, nil
+		}
 	}
+}
+
+func (s *Service) newMissingContentError(digest model.Digest) error {
 	// The versions of a returning device are merged before its jobs.
 	if name, _ := s.findPublished(digest); name != "" {
-		return nil, NewUnavailableError("the mesh lacks the content %s of %q; it is back within a minute if a device that has it has just returned, "+
+		return NewUnavailableError("the mesh lacks the content %s of %q; it is back within a minute if a device that has it has just returned, "+
 			"and otherwise a recovery has lost it, and it must be published again", digest, name)
 	}
-	return nil, newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
+	return newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
 }
 
 // findPublished returns a name that has digest in the installed view, with that content or layer, or else zero values.
@@ -117,7 +129,8 @@ func (s *Service) OpenContent(ctx context.Context, ref model.BlobRef) (io.ReadCl
 func (s *Service) openCopy(ctx context.Context, digest model.Digest, isEligible func(*model.Answer) bool) (io.ReadCloser, int, error) {
 	var unavailableErr error
 	for copyIndex := 0; ; copyIndex++ {
-		answer, err := s.findContent(ctx, digest, copyIndex)
+		answer, foundIndex, err := s.findContent(ctx, digest, copyIndex)
+		copyIndex = foundIndex
 		if err != nil {
 			return nil, copyIndex, cmp.Or(unavailableErr, err)
 		}
@@ -153,7 +166,7 @@ func (s *Service) FindContent(ctx context.Context, digest model.Digest) (model.B
 	if _, ref := s.findPublished(digest); ref.Size > 0 {
 		return ref, nil
 	}
-	answer, err := s.findContent(ctx, digest, 0)
+	answer, _, err := s.findContent(ctx, digest, 0)
 	if err != nil {
 		return model.BlobRef{}, err
 	}

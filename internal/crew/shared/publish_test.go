@@ -278,6 +278,21 @@ func (d *contentDevice) OpenOutput(ctx context.Context, answer *model.Answer) (i
 	return d.Device.OpenOutput(ctx, answer)
 }
 
+func TestCopyFromAFaultyWorkerIsSkipped(t *testing.T) {
+	mesh := sharedtest.NewMesh(false)
+	runCorrectly := mesh.RunProgram
+	mesh.RunProgram = func(spec model.Spec, _ []byte) *model.Outcome { return runCorrectly(spec, []byte("wrong")) }
+	if _, err := newService(mesh).Publish(t.Context(), Publication{Name: testName, Content: []byte("content")}); err == nil {
+		t.Fatal("a publication with a wrong copy has succeeded")
+	}
+	mesh.RunProgram = runCorrectly
+	publishVersions(t, newService(mesh), "content")
+	requireContent(t, "content", newService(mesh))
+	if content, err := newService(mesh).ReadContent(t.Context(), model.MakeBlobRef([]byte("content"))); string(content) != "content" {
+		t.Errorf("ReadContent returned %q and %v; expected the file", content, err)
+	}
+}
+
 // The first copy of a large file may be readable only in its publisher's cache.
 func TestPublishingAgainRestoresLostContent(t *testing.T) {
 	for content, isLostFirst := range map[string]bool{"content": true, strings.Repeat("x", 1<<16): false} {
