@@ -16,7 +16,11 @@ import (
 
 // writeTimeZone writes a TZif file with one offset and no transitions, and returns its path.
 func writeTimeZone(t *testing.T, directory string, offsetHours int) string {
-	content, err := binary.Append([]byte("TZif"+strings.Repeat("\x00", 32)), binary.BigEndian, []int32{1, 4, int32(offsetHours * 3600)})
+	return writeZoneFile(t, directory, time.Duration(offsetHours)*time.Hour)
+}
+
+func writeZoneFile(t *testing.T, directory string, offset time.Duration) string {
+	content, err := binary.Append([]byte("TZif"+strings.Repeat("\x00", 32)), binary.BigEndian, []int32{1, 4, int32(offset.Seconds())})
 	requireNoError(t, err)
 	return writeFile(t, directory, "zone", string(content)+"\x00\x00TST\x00")
 }

@@ -103,7 +103,7 @@ func TestSheetTimings(t *testing.T) {
 		})
 	}
 	timeSums("sums without summaries", clients[0])
-	time.Sleep(30 * time.Second)
+	time.Sleep(time.Duration(2**timedDayCount) * time.Second) // for the summaries
 	timeSums("sums", clients[0])
 	timeSums("sums on another node", clients[1])
 	ids := make([]string, 21)
