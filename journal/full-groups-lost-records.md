@@ -9,3 +9,5 @@
 **Cost.** Two message types, which 0.2.0 skips. While a group is full, its holders compare their copies with the standby devices every 3 s. Standby copies use a disk down to 1.5 reserves. If fewer devices have space than a majority of a group, there are fewer copies, and `member_disk_low` is the only warning.
 
 **Test.** `TestJobsOfFullGroupsOutlastTheirFirstHolders`. On real nodes, all 14,000 jobs stayed readable.
+
+[Placement now follows disk space](placement-by-disk-space.md), which has replaced the extra copies and the special cases of a departure.

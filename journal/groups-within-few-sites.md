@@ -30,7 +30,7 @@ Four of twenty sites would lie wholly behind such a cut in 1.4% of the groups, b
 
 ## Switching
 
-The first design is in the history as "placement: switch all groups to site slots at once". Its benchmark counted what a change moves, with 50 members per site:
+The first design is commit `c2c623aa`. Its benchmark counted what a change moves, with 50 members per site:
 
 | Change | Replicas that move | Groups whose majority is new |
 | --- | --- | --- |

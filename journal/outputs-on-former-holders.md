@@ -29,3 +29,5 @@ On twelve real nodes in groups of three, six of them without space, three founde
 **Cost.** Two messages and a key prefix, which 0.2.0 ignores. Overflow copies use space that new jobs could have had, up to the limit for repair.
 
 **Limits.** Only 32 devices behind the group are asked. A member that has no space even for the records starts no audit, and reports `disk_low`. `leave` still refuses if most members lack over 256 outputs of one shard.
+
+[Placement now follows disk space](placement-by-disk-space.md), which has replaced the extra copies and the special cases of a departure.

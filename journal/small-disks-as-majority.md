@@ -17,3 +17,5 @@
 **Not done.** Listings still fail, with `disk_full`, for a group without any voter: one of small devices alone, or a full group after a power cut, which cannot verify its copies (C7). Moving the shard to devices with space would be a new rule for placement.
 
 **Tests.** `internal/verify/sim/small_majority_test.go`, and `TestSpaceReportIsAnExtension`.
+
+[Placement now follows disk space](placement-by-disk-space.md), which has replaced the extra copies and the special cases of a departure.

@@ -41,7 +41,7 @@ type supersededJob struct {
 	Worker   string `json:"worker"`
 }
 
-// supersededOutput is the part of a supersededJob that the holder of an overflow copy knows.
+// supersededOutput is the part of a supersededJob that is known of an output which store format 3 has kept without its record.
 type supersededOutput struct {
 	JobID  string `json:"id"`
 	Output string `json:"output"`
