@@ -66,7 +66,8 @@ type Set struct {
 	streams    map[netip.AddrPort]*stream
 	dialedAt   map[netip.AddrPort]time.Time // of the dials that run or are recent
 	lastDialAt time.Time
-	dialCount  int // running, or with an open stream
+	// dialedCount excludes the dials that run, since addresses that never answer would keep all others from being tried.
+	dialedCount int
 }
 
 type stream struct {
@@ -163,17 +164,11 @@ func (s *Set) Dial(address netip.AddrPort) {
 		}
 	}
 	_, isRecent := s.dialedAt[address]
-	if isRecent || s.streams[address] != nil || s.dialCount == maxDialedCount || now.Sub(s.lastDialAt) < dialInterval || s.ctx.Err() != nil {
+	if isRecent || s.streams[address] != nil || s.dialedCount >= maxDialedCount || now.Sub(s.lastDialAt) < dialInterval || s.ctx.Err() != nil {
 		return
 	}
 	s.dialedAt[address], s.lastDialAt = now, now
-	s.dialCount++
-	s.goroutines.Go(func() {
-		s.dialStream(address)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.dialCount--
-	})
+	s.goroutines.Go(func() { s.dialStream(address) })
 }
 
 func (s *Set) dialStream(address netip.AddrPort) {
@@ -182,9 +177,22 @@ func (s *Set) dialStream(address netip.AddrPort) {
 	defer cancel()
 	location := url.URL{Scheme: "ws", Host: address.String(), Path: urlPath}
 	connection, _, err := websocket.Dial(ctx, location.String(), &websocket.DialOptions{HTTPClient: s.client}) //nolint:bodyclose // Dial closes it.
-	if err == nil {
-		s.runStream(connection, address, (*socket).LocalAddr(), true)
+	if err != nil {
+		return
 	}
+	defer s.addDialedCount(-1)
+	if s.addDialedCount(1) > maxDialedCount {
+		_ = connection.CloseNow()
+		return
+	}
+	s.runStream(connection, address, (*socket).LocalAddr(), true)
+}
+
+func (s *Set) addDialedCount(increment int) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dialedCount += increment
+	return s.dialedCount
 }
 
 // runStream returns when the stream has ended.
