@@ -20,7 +20,7 @@ const (
 	// replyTimeout follows the last small probe, and each large one.
 	replyTimeout = 1500 * time.Millisecond
 	// surveyInterval is shortened to retryInterval after an undecided survey, or one that would change the flag.
-	surveyInterval, retryInterval = time.Minute, 2 * time.Second
+	surveyInterval, retryInterval = time.Minute, time.Second
 	// transferTimeLifetime is the time between two measurements with large probes.
 	transferTimeLifetime = 5 * time.Minute
 
@@ -29,7 +29,7 @@ const (
 	// It is slow above twice their transfer time plus transferMargin. With fast others, that is below about 2 Mbit/s.
 	transferMargin = 100 * time.Millisecond
 	// So many surveys in a row set the flag, at first and once one has passed. A passing queue must not move shards.
-	firstFailureCount, laterFailureCount = 2, 6
+	firstFailureCount, laterFailureCount = 2, 10
 	// remoteHoldTime follows the last survey above half of a margin.
 	remoteHoldTime = 10 * time.Minute
 )
@@ -56,9 +56,10 @@ type remotenessDetector struct {
 	quality            linkQuality
 	transferMeasuredAt time.Duration
 	// isDecided means that a survey has confirmed or changed the flag since this device became a surveyor.
-	isDecided    bool
-	failureCount int
-	remoteUntil  time.Duration
+	isDecided     bool
+	surveyedCount int // of present members, at the start of the latest survey
+	failureCount  int
+	remoteUntil   time.Duration
 
 	timer  machine.Timer // runs on a surveyor
 	survey survey
@@ -107,7 +108,8 @@ func (d *remotenessDetector) onViewInstalled() {
 	case !d.env.IsMember || model.FindMember(surveyors, d.env.Self.Device) == nil:
 		d.timer.Stop()
 		d.isDecided, d.failureCount, d.survey = false, 0, survey{}
-	case !d.timer.IsRunning():
+	case !d.timer.IsRunning(), d.isDecided && !d.env.Self.IsRemote && 4*d.env.View.PresentCount > 5*d.surveyedCount:
+		d.isDecided, d.survey = false, survey{} // A mesh that has grown may have other proportions.
 		d.env.StartTimer(&d.timer, d.env.DrawDuration(retryInterval), d.startSurvey)
 	}
 	// The members of a site that has been cut off return as they were.
@@ -135,7 +137,7 @@ func (d *remotenessDetector) startSurvey() {
 			targets = append(targets, surveyors[d.env.Random.IntN(len(surveyors))])
 		}
 	}
-	d.survey = survey{pending: map[uint64]sentProbe{}}
+	d.survey, d.surveyedCount = survey{pending: map[uint64]sentProbe{}}, view.PresentCount
 	d.sendSmallProbes(targets)
 }
 
@@ -174,11 +176,15 @@ func (d *remotenessDetector) handleProbe(from *model.Peer, message *wire.LinkPro
 		quality := linkQuality{time.Duration(message.RoundTripMicros) * time.Microsecond, time.Duration(message.TransferMicros) * time.Microsecond}
 		d.survey.replies = append(d.survey.replies, probeReply{sent.to, max(time.Microsecond, roundTrip), quality})
 	}
+	if sent.smallRoundTrip != 0 || len(d.survey.replies) == smallProbeCount {
+		d.continueSurvey()
+	}
 }
 
 // continueSurvey follows the small probes, and each large one. The nearest peers get those, until one passes quickly.
 func (d *remotenessDetector) continueSurvey() {
 	s, now := &d.survey, d.env.Now()
+	clear(s.pending) // A later reply would continue the survey a second time.
 	if 2*len(s.replies) <= smallProbeCount {
 		d.env.StartTimer(&d.timer, surveyInterval/4, d.startSurvey)
 		return
