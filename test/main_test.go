@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 	longtest.SkipOnFewCores(
 		"TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep",
 		"TestAbandonedMajorityRejoinsWithItsJobs",
+		"TestBenchRunsOnCampsOfEveryKind",
 		"TestCampAndConvoyKeepAllJobs",
 		"TestClearMajorityResumesAfterEveningShutdown",
 		"TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite",

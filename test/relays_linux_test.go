@@ -13,6 +13,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/verify/bench"
 )
 
 // camp is a subnet behind a NAT router on the network's first bridge.
@@ -265,4 +266,20 @@ func TestCampsFindTheirNewPublicAddressesAfterARestart(t *testing.T) {
 		d.startNode(executable, getFlags(index), nil)
 	}
 	waitForMesh(t, "a restart of all", devices)
+}
+
+func TestBenchRunsOnCampsOfEveryKind(t *testing.T) {
+	for name, flags := range map[string][]string{
+		"mixed":     {"--camps", "routed,nat,random-nat,forwarded,hotspots,isolated,no-udp", "--sites", "7", "--nodes", "28", "--fault", "relay", "--fault-at", "1s"},
+		"satellite": {"--camps", "routed,routed,routed,satellite", "--sites", "4", "--nodes", "12", "--large-share", "0.1", "--large-size", "40KiB"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			newFieldNetwork(t).bridge.loadRuleset(t, "") // It skips the test where namespaces or nftables are missing.
+			result := runCeres(t, "", append([]string{"bench", "--rate", "10", "--duration", "6s", "--timeout", "1m", "--json"}, flags...)...)
+			report := decodeSuccess[bench.Report](t, result)
+			if report.JobCount == 0 || report.TimedOutCount > 0 || (report.Fault != nil) != (name == "mixed") {
+				t.Errorf("unexpected report %s", result.stdout)
+			}
+		})
+	}
 }

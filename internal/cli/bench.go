@@ -99,7 +99,7 @@ type benchCommand struct {
 	ChurnReturns   float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
 	StableLifetime float64       `group:"Faults" default:"1" placeholder:"FACTOR" help:"How many times less often --churn kills a --stable node than another."`
 	Unequal        bool          `group:"Faults" help:"Unequal devices: 15% of the nodes take 20 to 100 ms to sync, and every node stalls for 300 ms about once a minute."`
-	Fault          bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause,leader,poller,site" help:"Kill or pause one node that receives no requests, or kill the leader, a poller or a site: ${enum}."`
+	Fault          bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause,leader,poller,relay,site" help:"Kill or pause one node that receives no requests, or kill the leader, a poller, the busiest relay or a site: ${enum}."`
 	FaultAt        time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
 	PauseDuration  time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
 

@@ -22,11 +22,12 @@ const (
 	FaultPause  Fault = "pause"
 	FaultLeader Fault = "leader"
 	FaultPoller Fault = "poller"
+	FaultRelay  Fault = "relay"
 	FaultSite   Fault = "site" // the last one; without local sites, all nodes
 )
 
-// pollerSearchTime is the period over which the polls of each node are counted.
-const pollerSearchTime = 500 * time.Millisecond
+// searchTime is the period over which the polls, or the forwarded datagrams, of each node are counted.
+const searchTime = 500 * time.Millisecond
 
 // HitsIdleNode reports whether the victim is chosen before the load starts.
 func (f Fault) HitsIdleNode() bool { return f == FaultKill || f == FaultPause }
@@ -61,7 +62,9 @@ func (r *runner) findVictims(ctx context.Context) []*harness.Node {
 		maps.DeleteFunc(statuses, func(_ *harness.Node, status *client.Status) bool { return !status.Leader })
 		return slices.Collect(maps.Keys(statuses))
 	case FaultPoller:
-		return r.findBusiestPoller(ctx)
+		return r.findBusiestNode(ctx, harness.CounterPollResultsSent)
+	case FaultRelay:
+		return r.findBusiestNode(ctx, harness.CounterDatagramsForwarded)
 	case FaultSite:
 		return slices.DeleteFunc(nodes, func(node *harness.Node) bool { return node.Site < r.config.Cluster.SiteCount-1 })
 	default:
@@ -69,12 +72,12 @@ func (r *runner) findVictims(ctx context.Context) []*harness.Node {
 	}
 }
 
-// findBusiestPoller returns the node that answers the most presence requests, or nothing if no local node answers any.
-func (r *runner) findBusiestPoller(ctx context.Context) (busiest []*harness.Node) {
-	before := r.cluster.ReadCounterByNode(ctx, harness.CounterPollResultsSent)
-	_ = harness.Sleep(ctx, pollerSearchTime) // The caller of the fault checks ctx.
+// findBusiestNode returns the node whose counter grows fastest, or nothing if it grows on no local node.
+func (r *runner) findBusiestNode(ctx context.Context, counter string) (busiest []*harness.Node) {
+	before := r.cluster.ReadCounterByNode(ctx, counter)
+	_ = harness.Sleep(ctx, searchTime) // The caller of the fault checks ctx.
 	maxCount := 0.0
-	for node, total := range r.cluster.ReadCounterByNode(ctx, harness.CounterPollResultsSent) {
+	for node, total := range r.cluster.ReadCounterByNode(ctx, counter) {
 		if count := total - before[node]; count > maxCount {
 			busiest, maxCount = []*harness.Node{node}, count
 		}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -64,6 +65,8 @@ const (
 	satelliteLink  = ",remote-delay=575ms"
 	satelliteQueue = "root tbf rate 1mbit burst 8kb latency 500ms"
 )
+
+var remoteDelayPattern = regexp.MustCompile(`(^|,)remote-delay=[^,]*`)
 
 const natRuleset = `table ip camp {
 	chain prerouting { type nat hook prerouting priority -100; %s }
@@ -251,15 +254,15 @@ func (n *campNetwork) listNetworkArguments(node *Node, running []*Node) []string
 	return arguments
 }
 
-// getLinkSuffix returns what follows Config.Link for a node of site.
-func (n *campNetwork) getLinkSuffix(site int) string {
-	switch {
-	case n.kinds[site] == CampSatellite:
-		return satelliteLink + ",local=" + n.getSubnet(site) + ".0/24"
-	case n.isRouted(site):
-		return ",local=" + n.getSubnet(site) + ".0/24"
+// adaptLink returns the value of --emulate-link for a node of site.
+func (n *campNetwork) adaptLink(link string, site int) string {
+	if n.kinds[site] == CampSatellite {
+		link = remoteDelayPattern.ReplaceAllString(link, "") + satelliteLink
 	}
-	return ",local=192.168.0.0/16"
+	if n.isRouted(site) {
+		return link + ",local=" + n.getSubnet(site) + ".0/24"
+	}
+	return link + ",local=192.168.0.0/16"
 }
 
 // withConnectionPoolInside is withConnectionPool for an API in target.

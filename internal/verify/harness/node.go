@@ -202,7 +202,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		link += "," + slowDisk
 	}
 	if c.camps != nil {
-		link += c.camps.getLinkSuffix(node.Site)
+		link = c.camps.adaptLink(link, node.Site)
 	} else if c.addresses.siteCount > 1 {
 		link += ",local=" + c.addresses.getSiteRange(node.Site)
 	}

@@ -22,6 +22,7 @@ const (
 	CounterExecutions          = "executions"
 	CounterSpotChecks          = "reruns/spot_check"
 	CounterDatagramsSent       = "datagrams_sent"
+	CounterDatagramsForwarded  = "datagrams_sent_by_content/forwarded"
 	CounterBytesSent           = "bytes_sent"
 	CounterBlobBytesSent       = "blob_bytes_sent"
 	CounterBlobBytesReceived   = "blob_bytes_received"

@@ -157,6 +157,21 @@ func (s *simulation) measureOutage(duration time.Duration) (outage time.Duration
 	return outage
 }
 
+func TestSavedJobsBehindNATOutliveTheirSubmitter(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.executor = executorProfile{workerCount: 4, minRunTime: 3 * time.Second, maxRunTime: 3 * time.Second}
+		s.formCamps(2, topology{}, slices.Repeat([]siteKind{sitePreservingNAT}, 9)...)
+		submitter, jobs := s.slots[0].device, []*trackedJob{}
+		for range 4 {
+			jobs = append(jobs, s.saveAwaitedJob(submitter, 8))
+		}
+		s.runFor(500 * time.Millisecond)
+		s.crashDevice(submitter)
+		s.requireCommits("the death of one of two public devices", history.CommitTimeout, jobs...)
+	})
+}
+
 func TestNewPublicAddressChangesNoEntryOfTheView(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
