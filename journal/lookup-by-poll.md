@@ -11,14 +11,14 @@ A lookup of a name was a barrier, which runs through the leader and two levels o
 | Submit the job on the installed view, and check that view beside its lease | A fixed ID could commit with stale inputs unless the write waits for the check, which leaves three round trips of four for a short job. The commands resolve names before they have an ID, and would gain nothing. |
 | Make every view with a publication large for polls (B3) | One line. Each publication would then fail the polls of all jobs in flight, and one every 15 s reaches their p99. |
 | Confirm a publication only after one more view | A poll then proves that no confirmed one is missing. But two reads could go backwards in between, and each publication takes up to a second longer. |
-| Ask the shared poller | Two round trips, plus up to 100 ms until its next poll. |
+| Ask the shared poller | Two round trips, plus up to 100 ms until its next poll. Chosen for a busy mesh, where that wait is 20 ms. |
 | **The reader polls, and each reply says whether it knows of a change to the catalog** | Chosen. The polls of jobs are unchanged, and ignore that. |
 
 The earlier journal rejected polls because they tolerate one unseen successor view. The tolerance is needed only for the membership. A poll's quorum meets every quorum that decides the successor, so if no member of it has accepted a change to the catalog, none was decided. It rests on the same sample as P4, with an error of 2⁻⁸⁰.
 
 A reply must count an *accepted* change, not only an installed one. Otherwise the leader reads the new version while the others have not heard the decision, and a later read elsewhere returns the old one. The scenario `polled-name` fails without either half.
 
-A poll costs up to 256 messages each way, where a barrier is shared by all who wait. So a mesh that is busy, or has more than one poller, still takes the barrier.
+A poll costs up to 256 messages each way, where a barrier is shared by all who wait. If every job of a burst had one, the mesh would send four times as many. So in a mesh that is busy, or has more than one poller, the reader asks a shared poller instead, which is polling for the jobs anyway. That takes two round trips, or about one within a site. The first version fell back to the barrier there, which took 196 ms at 1,000 devices and 2,000 jobs a second.
 
 ## Results
 

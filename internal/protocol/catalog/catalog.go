@@ -86,15 +86,15 @@ func (c *Catalog) startPoll(r *request) bool {
 		r.isPolling = false
 		c.advanceRequest(r)
 	}
-	r.isPolling = c.presence.PollCatalog(func(isCurrent bool) {
+	timeout := c.presence.PollCatalog(func(isCurrent bool) {
 		if isCurrent && !r.isFinished {
 			c.finishRequest(r, c.findFailure())
 		} else if !r.isFinished {
 			requestBarrier()
 		}
 	})
-	if r.isPolling {
-		c.env.StartTimer(&r.sendTimer, c.env.RoundTrip.GetTimeout()+c.env.Tuning.PollInterval, requestBarrier)
+	if r.isPolling = timeout > 0; r.isPolling {
+		c.env.StartTimer(&r.sendTimer, timeout, requestBarrier)
 	}
 	return r.isPolling
 }

@@ -6,7 +6,7 @@
 //	Catalog.Update -> CatalogRequest -> the leader's queue -> ComposeChange -> the next view
 //	               -> OnViewInstalled -> barrier -> done(catalog)
 //
-// A read is an update without items. It is one poll by the device itself, or else one barrier. After a lost fork, the device's requests to join
+// A read is an update without items. It is one poll, or else one barrier. After a lost fork, the device's requests to join
 // carry its former catalog in place of a request for admission, until a view has merged it.
 //
 // # States

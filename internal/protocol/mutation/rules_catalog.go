@@ -7,6 +7,7 @@ var (
 	CatalogWriteNeedsBarrier  = defineRule("N2-write-needs-barrier")
 	CatalogPollSeesAcceptance = defineRule("N2-poll-sees-acceptance")
 	CatalogPollSeesSuccessor  = defineRule("N2-poll-sees-successor")
+	CatalogPollComparesViews  = defineRule("N2-poller-compares-views")
 	CatalogAwaitsMerge        = defineRule("N2-read-awaits-merge")
 	CatalogOutlastsHistory    = defineRule("N3-lost-history-is-merged")
 	CatalogPrecedesAdmission  = defineRule("N3-merge-precedes-admission")

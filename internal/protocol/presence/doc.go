@@ -5,7 +5,7 @@
 // directly or, with sites, has the poller of each site count its members. A poll records no marks
 // and does not show that an epoch is open. It serves only P4, for writes that are safe without a barrier.
 //
-// catalog_poll.go lets a device poll for itself, to read the catalog in one round trip (N2).
+// catalog_poll.go lets a poll serve a read of the catalog (N2).
 // client.go sends a device's requests, and poller.go answers them; standby.go replaces one that fails.
 // plan.go computes the size of the sample and the number of replies that it needs, and sample.go draws and
 // counts it. With sites, site_poll.go adds up the counts that site_counter.go takes in each site.

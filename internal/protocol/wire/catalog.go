@@ -45,3 +45,19 @@ func codeCatalogWrite(c *coder, write *model.CatalogWrite) {
 	codeBool(c, &write.IsConcurrent)
 	codeUint(c, &write.KeyLimit)
 }
+
+// CatalogPollRequest asks a poller whether the sender's view has the latest catalog (N2).
+type CatalogPollRequest struct{ ID uint64 }
+
+func (m *CatalogPollRequest) code(c *coder) { codeRandomUint(c, &m.ID) }
+
+// CatalogPollResult follows a successful poll that began after the request with this ID.
+type CatalogPollResult struct {
+	ID        uint64
+	IsCurrent bool
+}
+
+func (m *CatalogPollResult) code(c *coder) {
+	codeRandomUint(c, &m.ID)
+	codeBool(c, &m.IsCurrent)
+}

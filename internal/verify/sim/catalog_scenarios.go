@@ -116,10 +116,16 @@ func runUndecidedName(s *simulation) {
 
 // runPolledName lets a device poll for the catalog while it lacks the view of a write: first one that every member
 // has accepted and only the leader has installed and read, and then one that all other members have installed (N2).
+// With an even seed the mesh is busy, so the device asks a shared poller.
 func runPolledName(s *simulation) {
-	c := s.startCatalogChecker()
-	s.tuning.ShardCount = 2
+	c, isBusy := s.startCatalogChecker(), s.options.Seed%2 == 0
+	if s.tuning.ShardCount = 2; isBusy {
+		s.tuning.RatePerPoller = 5
+	}
 	s.formMesh(s.options.DeviceCount)
+	if isBusy {
+		s.startLoad(loadProfile{rate: 20, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, 20*time.Second)
+	}
 	leader := s.drawProcess(func(p *process) bool { return p.core.GetStatus().IsLeader })
 	reader := s.drawProcess(func(p *process) bool { return p != leader })
 	c.writeKeys(leader, "name")

@@ -78,9 +78,10 @@ func classifyMessage(message wire.Message) (class messageClass, key model.JobKey
 			return classViewVote, key
 		}
 		return classBarrierReply, key
-	case *wire.BarrierRequest, *wire.PresenceRequest, *wire.PresencePoll, *wire.SitePoll, *wire.WitnessRequest:
+	case *wire.BarrierRequest, *wire.PresenceRequest, *wire.CatalogPollRequest, *wire.PresencePoll, *wire.SitePoll, *wire.WitnessRequest:
 		return classBarrierCall, key
-	case *wire.BarrierResult, *wire.BarrierResults, *wire.PresenceReply, *wire.CatalogChangeReply, *wire.PresenceResult, *wire.SiteCount, *wire.SiteMarks, *wire.WitnessReply:
+	case *wire.BarrierResult, *wire.BarrierResults, *wire.PresenceReply, *wire.CatalogChangeReply, *wire.CatalogPollResult,
+		*wire.PresenceResult, *wire.SiteCount, *wire.SiteMarks, *wire.WitnessReply:
 		return classBarrierReply, key
 	case *wire.Prepare:
 		return classPrepare, typed.Key

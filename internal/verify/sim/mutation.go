@@ -25,6 +25,7 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.CatalogKeepsUnordered:     "forked-names",
 	mutation.CatalogPollSeesAcceptance: "polled-name",
 	mutation.CatalogPollSeesSuccessor:  "polled-name",
+	mutation.CatalogPollComparesViews:  "polled-name",
 	mutation.CatalogDetachesVersions:   "undecided-name",
 
 	mutation.RecordNeedsFixedRank:       "crossed-moves",
