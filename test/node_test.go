@@ -49,11 +49,6 @@ func (u user) waitUntilReady() {
 	})
 }
 
-func (u user) getStatus() client.Status {
-	u.t.Helper()
-	return decodeJSON[client.Status](u.t, u.runCeres(0, "status", "--json").stdout)
-}
-
 func TestInitJoinRunAndRestart(t *testing.T) {
 	t.Parallel()
 	founder := user{t: t, dataDirectory: filepath.Join(t.TempDir(), "founder")}

@@ -133,3 +133,8 @@ func (u user) openClient() *client.Client {
 	u.t.Cleanup(nodeClient.Close)
 	return nodeClient
 }
+
+func (u user) getStatus() client.Status {
+	u.t.Helper()
+	return decodeJSON[client.Status](u.t, u.runCeres(0, "status", "--json").stdout)
+}
