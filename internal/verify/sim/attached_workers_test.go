@@ -86,3 +86,24 @@ func TestSpotChecksFindAFaultyAttachedWorkerOfItsOwnInputs(t *testing.T) {
 		}
 	})
 }
+
+func TestAttachedDevicesAppearWithoutAViewChange(t *testing.T) {
+	const attachedCount, rampTime = 10_000, 30 * time.Second
+	requireNoFailure(t, func(s *simulation) {
+		s.executor.hasAttachedWorkers = true
+		s.formMesh(40)
+		s.runFor(time.Minute)
+		epoch := s.latestView.Epoch
+		for index := range attachedCount {
+			s.addAttachedSlot(s.slots[index%len(s.slots)])
+		}
+		s.startSlots(s.attachedSlots, rampTime)
+		s.runFor(rampTime)
+		s.awaitProxies("the last start")
+		s.switchOff(s.attachedSlots)
+		s.runFor(time.Minute)
+		if s.latestView.Epoch != epoch {
+			t.Errorf("the epoch is %d after %d attached devices came and went; expected %d", s.latestView.Epoch, attachedCount, epoch)
+		}
+	})
+}
