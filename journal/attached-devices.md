@@ -67,7 +67,7 @@ Not measured: any mesh of more than 207 processes. The ping and its answer have 
 
 The device takes a new ID both ways, because the view has recorded the old one's departure, and a new member has an empty store. It also stops being a sender: in a small mesh every member is one, and sums would wait for a phone that never sends whenever it is off.
 
-The test of revocation found that sums went on waiting for a revoked sender, member or not. They read a list of revoked IDs that the policy no longer keeps, and know a sender by eight digits that do not name its key. `ceres revoke` now retires the sender.
+The test of revocation found that sums went on waiting for a revoked sender, member or not. They read a list of revoked IDs that nothing wrote, and knew a sender by eight digits that do not name its key. Retiring the sender in `ceres revoke` missed the API, so the amendment now writes that list, and a registration names its key.
 
 ## Sums ask attached senders
 
@@ -81,27 +81,15 @@ At first an attached device answered no poll, and settled a day only by declarin
 
 A device can still miss a sum without noticing, as when it sleeps. So it also reads whether it was accepted after each query, after each change of proxy, and every 5 minutes by the wall clock.
 
-## Not built: an invite with a guest's rights
+## Networks
 
-An attached device now needs a member's invite. The aim is an invite after which a lost phone can neither list other crews' jobs nor falsify them. The certificates are the easy half, and landing only those would promise a protection that does not hold.
+The plan was to let an attached device use the members' relays. It needs none: a relay is a member that the device can reach, and such a member can be its proxy, with one hop less and no routing state on the phone. The real gaps showed in namespaces:
 
-**The obstacle.** The API enforces a guest's rights above `Node`, and the proxy's seam is below that. A closure's reporter rewrites the whole index of closures, a publication replaces a name in the catalog, and a node stores summaries of days that others trust. At the seam these are opaque writes. A device that may make them can drop a closure, replace a program or forge a sum.
+- **Referrals.** In a mesh behind NATs, all 16 were private addresses of other sites, so the death of the contact stranded the device. Public addresses and forwarded ports now have reserved entries. A job then committed 2.1 s after that death, and 5.1 s with UDP blocked (busy machine).
+- **A small MTU.** Pings pass and calls do not. Members find that with periodic probes, which an idle device cannot afford, so it probes only when it has a request.
 
-**The design.**
+## Advice on roles
 
-1. The administrator signs the second invite's key under another domain string, so a certificate keeps its size and verification tells the kind. The transport keeps kind and generation together, since a key may hold one certificate of each. It passes only the proxy and blob channels for the new kind, its rejections never count as a fork's, and no device takes it as a proxy.
-2. For such a device the proxy allows reads, descriptions, the catalog, queries, submissions under unreserved IDs, and listings of a day's sheets and their events. It fetches an output by the job's ID, and serves a blob only while a call of that device names it.
-3. Each write of the application becomes one operation that the proxy's own services carry out as a guest: `closure.SaveEvent`, a publication, and the append of a sheet's event, which must name the calling device. Summaries and conversions are refused. The outbox and the handlers already call these services, so each gains one forwarding line, and the device's own token ranks as a guest's.
-4. **Renewal.** The policy gets the generation from which that invite enrols, and the administrator signs a *renewal key* that members hold and that certifies only attached devices. A proxy gives each device that it serves a certificate under it, so the invite's generation matters only at the first contact. Replacing the invite then ends enrolment with no list of devices. A thief's earlier enrolments survive, with a guest's rights, until they are revoked. Replacing the renewal key as well, after a revoked member, needs a period in which both are valid.
+The first idea for "off last night" was to count evictions. They stop with the majority, which is exactly the night in question. A member samples its view instead, and counts those that return with a new incarnation after a gap. The first sample after the gap still lists the old incarnations, which hid every return in the first version.
 
-Renewal is wrong for a member's invite: replacing that must shut out a lost device whose ID nobody knows.
-
-## Not built: running jobs
-
-The proxy wins the lease and commits, so a stalled device is fenced by the ballot like any worker, and no rule of the protocol changes.
-
-- The device opens one long call for each free worker, and the response is a job. That needs no path from the proxy, and the polls of an open call are the liveness check. For an idle device they must slow to the keepalive's rate; the proxy can wake it by a call of its own, as a sum does.
-- The scheduler counts the open calls as further workers of the proxy, with their own speed and platform, and `Host.Execute` passes a job to one. After 2 s of silence it runs the job itself under the same lease, so P4's premise stays that some member has a worker.
-- `Outcome.Worker` names the device. Spot checks and the list of faulty workers work by ID, but verification looks a worker's platform up in the view, so it needs that in the outcome or must stay among members.
-- A device's own large input should run on it before any upload. The submission would then name the input without copying it, and the job is saved only with its outcome, as on a slow worker today.
-- A device with a guest's invite gets only its own jobs.
+Related: [guests](attached-guests.md), [workers](attached-workers.md), [idle cost](attached-idle-cost.md).

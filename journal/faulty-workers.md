@@ -67,3 +67,16 @@ A test of refusals at 70% load went from 4.63% to 5.04%, over its limit of 5%, a
 ## Tests that sampling made flaky
 
 A spot check is random, so a test that it disturbs fails about once in a hundred jobs. One such failure showed that a mesh with one worker kept a sampled job's program on a full disk for two minutes; no check starts there now. Running the short tests once with `SpotCheckShare` at 1 found two more, which expected an exact count of failures and an input's deletion while the other workers were paused. Repeat that run after changing the checks; only the two tests of `bench`, which judge P5, should fail.
+
+## The first checks, and forks
+
+A device that computes every job wrongly committed about 100 results before its first check. Checking the first jobs at random with 4% was rejected: by chance it exceeds P5's 1.05 in about 1% of short runs. Instead the gaps between a worker's checks are bounded by 32, 64, 128 and 256 runs. By a Monte Carlo calculation:
+
+| | Before | After |
+| --- | --- | --- |
+| Runs until a worker that is always wrong is checked | mean 100, unbounded | mean 27.5, at most 32 |
+| Share of the first 32, 100, 1,000 and 10,000 runs that is checked | 1% | 3.25%, 2.3%, 1.2% and 1.09% |
+
+That was costly in the scenario with two architectures that differ in NaNs, where each check disagrees and costs further runs. The first rerun now prefers the worker's platform, which lowered its 88 checks to 48 in about 3,000 jobs.
+
+A verdict of a fork's losing side is now merged with its jobs. The faulty device also keeps a marker file, because it rejoins under a new ID.

@@ -20,8 +20,10 @@ const (
 	busyGrowthFactor   = 10
 	maxBusyHeapGrowth  = 64 << 20
 	sampleInterval     = time.Second
-	defaultGCPercent   = 100
-	maxGCPercent       = 400
+	// An idle process collects only when the runtime forces it, every two minutes.
+	minIdleInterval, maxIdleAllocation = time.Minute, 1 << 20
+	defaultGCPercent                   = 100
+	maxGCPercent                       = 400
 	// softMemoryLimit keeps the process, with its binary, below 256 MiB. It is raised to leave
 	// minMemoryHeadroom above the live heap and the stacks, so that the collector never runs continuously.
 	softMemoryLimit   = 212 << 20
@@ -62,6 +64,9 @@ func (t *heapTuner) watchNextCollection(previous heapSample) {
 		if current.time.Sub(previous.time) >= sampleInterval {
 			if isAllocatingFast(previous, current) && !t.isBusy.Swap(true) {
 				go t.releaseMemoryAfterBurst(current)
+			}
+			if current.time.Sub(previous.time) >= minIdleInterval && current.allocatedSize-previous.allocatedSize < maxIdleAllocation {
+				defer releaseExecutablePages()
 			}
 			previous = current
 		}

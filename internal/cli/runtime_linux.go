@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,4 +19,30 @@ const timerSlack = time.Millisecond
 func raiseTimerSlack() {
 	// It fails in a binary with cgo, and the node then uses a little more CPU time.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}
+
+// releaseExecutablePages unmaps the pages that the start and earlier requests have used. They stay in the page cache, which may evict them first.
+func releaseExecutablePages() {
+	path, _ := os.Executable()
+	mappings, _ := os.ReadFile("/proc/self/smaps") // Without either, nothing is released.
+	for _, pages := range listCleanMappings(string(mappings), path) {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, pages[0], pages[1]-pages[0], unix.MADV_DONTNEED)
+	}
+}
+
+// listCleanMappings returns the address ranges of path that are read-only and equal to the file, unlike relocated ones.
+func listCleanMappings(smaps, path string) (ranges [][2]uintptr) {
+	var pages [2]uintptr
+	isCandidate := false
+	for line := range strings.Lines(smaps) {
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &pages[0], &pages[1], &permissions); err == nil {
+			if isCandidate = strings.HasPrefix(permissions, "r-") && strings.HasSuffix(line, " "+path+"\n"); isCandidate {
+				ranges = append(ranges, pages)
+			}
+		} else if fields := strings.Fields(line); isCandidate && (fields[0] == "Anonymous:" || fields[0] == "Swap:") && fields[1] != "0" {
+			ranges, isCandidate = ranges[:len(ranges)-1], false
+		}
+	}
+	return ranges
 }

@@ -3,3 +3,5 @@
 package cli
 
 func raiseTimerSlack() {}
+
+func releaseExecutablePages() {}

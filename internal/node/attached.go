@@ -134,6 +134,7 @@ func (a *attachment) setSearching(isSearching bool) {
 
 func (a *attachment) applyPong(member *model.Peer, pong *wire.ProxyPong) {
 	a.node.counters.messagesReceived.Add(1)
+	a.transport.ConfirmNeighbor(member)
 	if member.Device != a.proxyDevice {
 		a.proxyDevice = member.Device
 		a.node.logger.Info("attached to a member", "proxy", member.Device, "address", member.Address, "has_majority", pong.HasMajority)

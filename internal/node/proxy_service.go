@@ -58,7 +58,8 @@ func (s proxyService) HandlePing(ctx context.Context, from *model.Peer, ping *wi
 	}
 	if ping.RequestsReferrals {
 		proxy.AddReferrals(pong, s.transport.ListContacts())
-	} else { // A search also pings members of other sites.
+	} else { // A search also pings members of other sites, and those that the device does not hear.
+		s.transport.ConfirmNeighbor(from)
 		s.node.distantDevices.recordPing(from, !pong.IsNear)
 	}
 	if pong.Policy != nil {

@@ -33,3 +33,17 @@ func (t *Transport) IsGuest(id model.DeviceID) bool {
 	device := t.devices[id]
 	return device == nil || device.isGuest
 }
+
+// ConfirmNeighbor tells the system that the direct path to a peer works in both directions, and sends nothing.
+// Otherwise an ARP probe follows each sparse datagram by 5 s, and wakes the radio a second time.
+func (t *Transport) ConfirmNeighbor(peer *model.Peer) {
+	var path route
+	t.mutex.Lock()
+	if s := t.sessions[processID{peer.Device, peer.Incarnation}]; s != nil && !s.isRelayed {
+		path = s.getDirectRoute()
+	}
+	t.mutex.Unlock()
+	if path.remote.IsValid() && path.carrier != carrierStream {
+		t.socket.confirmNeighbor(path.remote)
+	}
+}

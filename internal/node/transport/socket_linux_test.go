@@ -69,3 +69,21 @@ func TestWildcardSocketRepliesFromAddressThatWasReached(t *testing.T) {
 	server.sendText(from, "after the address has left the machine")
 	client.expectText(t, server, "after the address has left the machine")
 }
+
+func TestConfirmNeighborSendsNoDatagram(t *testing.T) {
+	a, b := startMemberPair(t, "")
+	connection, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	a.socket.confirmNeighbor(connection.LocalAddr().(*net.UDPAddr).AddrPort())
+	a.Send(withAddress(b.peer, connection.LocalAddr().String()), Control, nil)
+	a.Flush()
+	if err := connection.SetReadDeadline(time.Now().Add(testTimeout)); err != nil {
+		t.Fatal(err)
+	}
+	if size, err := connection.Read(make([]byte, MaxDatagramSize)); size == 0 {
+		t.Errorf("the first datagram is empty (err = %v); expected the message", err)
+	}
+}

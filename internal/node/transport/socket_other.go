@@ -5,6 +5,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 )
 
 type platformSocket struct{}
@@ -28,6 +29,8 @@ func (s *socket) receiveUntilClosed(handle func([]datagram)) {
 
 // measureSendBuffer reports an empty buffer, since only Linux is known to charge a socket for unresolved neighbours.
 func (s *socket) measureSendBuffer() (usedSize, capacity int) { return 0, socketBufferSize }
+
+func (s *socket) confirmNeighbor(netip.AddrPort) {}
 
 // send sends a prefix of packets and returns its length. An error concerns the next packet.
 func (s *socket) send(packets packetList) (int, error) {
