@@ -76,6 +76,10 @@ func (s *simulation) verifyAttachedDevices() {
 	s.awaitProxies("the end of the faults")
 	for _, target := range s.attachedSlots {
 		job := s.createJob()
+		// findRecoverableExemption omits blocked shards while no member has a worker.
+		if s.getReachableRegion().findShardExemption(job.key.GetShard()) == exemptionShardBlocked {
+			continue
+		}
 		if !s.runUntil(history.CommitTimeout, func() bool { return s.requestAnswer(target.device.process, job, nil, 0).State == model.StateNotFound }) {
 			s.fail("no-progress", "%s cannot read %s through its proxy", target.device.name, job.id)
 		}
