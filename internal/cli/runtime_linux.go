@@ -32,15 +32,17 @@ func releaseExecutablePages() {
 
 // listCleanMappings returns the address ranges of path that are read-only and equal to the file, unlike relocated ones.
 func listCleanMappings(smaps, path string) (ranges [][2]uintptr) {
-	var pages [2]uintptr
 	isCandidate := false
 	for line := range strings.Lines(smaps) {
-		var permissions string
-		if _, err := fmt.Sscanf(line, "%x-%x %s", &pages[0], &pages[1], &permissions); err == nil {
-			if isCandidate = strings.HasPrefix(permissions, "r-") && strings.HasSuffix(line, " "+path+"\n"); isCandidate {
+		name, value, _ := strings.Cut(line, " ")
+		if !strings.HasSuffix(name, ":") {
+			isCandidate = strings.HasPrefix(value, "r-") && strings.HasSuffix(value, " "+path+"\n")
+			if isCandidate {
+				var pages [2]uintptr
+				_, _ = fmt.Sscanf(name, "%x-%x", &pages[0], &pages[1]) // The kernel's format is fixed.
 				ranges = append(ranges, pages)
 			}
-		} else if fields := strings.Fields(line); isCandidate && (fields[0] == "Anonymous:" || fields[0] == "Swap:") && fields[1] != "0" {
+		} else if isCandidate && (name == "Anonymous:" || name == "Swap:") && strings.TrimSpace(value) != "0 kB" {
 			ranges, isCandidate = ranges[:len(ranges)-1], false
 		}
 	}
