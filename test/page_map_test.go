@@ -5,6 +5,7 @@ package test
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -152,6 +153,9 @@ func TestMapTabKeepsAReportWhileItIsCutOff(t *testing.T) {
 	page.touchMap([]float64{8, 70})
 	page.waitForText("#selection-title", "Route 2")
 	page.waitForCondition(`/^1.000\d+, 2.000000$/.test(document.querySelector("#selection-position").value)`)
+
+	proxy.setFault("/v1/closures", func(_ http.Handler, _ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	page.waitForText("#map-state", "may lack newer closures")
 
 	isolateNode(t, cluster, cluster.ListNodes()[0])
 	proxy.setFault("/v1/closures", dropRequest)

@@ -4,6 +4,9 @@ import { loadLayer } from "./geodata.js";
 
 const STORE_NAME = "layers";
 const MAX_DECODED_COUNT = 10;
+const MAX_STORED_COUNT = 20;
+// The largest layer takes a minute at 0.5 Mbit/s.
+const DOWNLOAD_TIMEOUT_MS = 180_000;
 
 /** @type {Promise<IDBDatabase>} */
 const database = new Promise((resolve, reject) => {
@@ -24,12 +27,22 @@ async function useStore(createRequest) {
   }
 }
 
+/** Beyond MAX_STORED_COUNT, it keeps only the layers that this page has used last.
+ * @param {string} digest @param {Blob} content @returns {Promise<void>} */
+async function storeContent(digest, content) {
+  const keys = (await useStore((store) => store.getAllKeys())) ?? [];
+  for (const key of keys) {
+    if (keys.length >= MAX_STORED_COUNT && !decodedLayers.has(String(key))) useStore((store) => store.delete(key));
+  }
+  await useStore((store) => store.put(content, digest));
+}
+
 /** @param {string} digest @returns {Promise<Blob>} */
 async function readContent(digest) {
   const stored = await useStore((store) => store.get(digest));
   if (stored) return stored;
-  const content = await (await sendRequest(`/v1/shared/${digest}`)).blob();
-  useStore((store) => store.put(content, digest));
+  const content = await (await sendRequest(`/v1/shared/${digest}`, { signal: AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS) })).blob();
+  storeContent(digest, content);
   return content;
 }
 
@@ -41,11 +54,4 @@ export function loadSharedLayer(digest) {
   layer.catch(() => decodedLayers.delete(digest));
   if (decodedLayers.size > MAX_DECODED_COUNT) decodedLayers.delete([...decodedLayers.keys()][0]);
   return layer;
-}
-
-/** @param {string[]} digests @returns {Promise<void>} */
-export async function deleteOtherLayers(digests) {
-  for (const key of (await useStore((store) => store.getAllKeys())) ?? []) {
-    if (!digests.includes(String(key))) useStore((store) => store.delete(key));
-  }
 }

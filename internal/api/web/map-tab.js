@@ -2,12 +2,12 @@
 import { requestJson, sendRequest } from "./api.js";
 import { createButton, createContainer, createElement, getElement, showText } from "./dom.js";
 import { describeSender } from "./format.js";
-import { isRecent } from "./freshness.js";
+import { isRecent, MAX_AGE_MS } from "./freshness.js";
 import { MapCanvas } from "./map-canvas.js";
 import { createThumbnail, getPhotoName, initializeMapPhotos } from "./map-photos.js";
 import { checkQueuedReports, initializeReports } from "./map-reports.js";
 import { formatPosition, initializeSelection, selectPosition } from "./map-selection.js";
-import { deleteOtherLayers, loadSharedLayer } from "./map-store.js";
+import { loadSharedLayer } from "./map-store.js";
 
 /** @typedef {import("./map-reports.js").Closure} Closure */
 /** @typedef {import("./shared.js").SharedFile} SharedFile */
@@ -73,7 +73,6 @@ async function drawList(list) {
   const digests = [...list.roads.map((file) => file.compiled_digest ?? file.digest), ...(list.version?.startsWith("sha256:") ? [list.version] : [])];
   map.setLayers(await Promise.all(digests.map(loadSharedLayer)));
   renderClosures(list);
-  deleteOtherLayers(digests);
 }
 
 /** Downloads the active reports only if the closures have changed.
@@ -100,6 +99,12 @@ async function restoreMap() {
 function showOutdated(reason) {
   const age = shown?.time ? `This map is from ${new Date(shown.time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}, and` : "This map";
   showText("map-state", `${shown ? `${age} may lack newer closures` : "The map cannot be read now"}. ${reason}.`, "notice warning");
+}
+
+/** Runs on a timer of its own, so that the map expires while the request for the next one is stalled.
+ * @returns {void} */
+export function showMapAge() {
+  if (shown && !isRecent(shown.time, MAX_AGE_MS.maps) && !getElement("map-state").matches(".warning:not([hidden])")) showOutdated("It is being updated");
 }
 
 /** @param {boolean} [isUrgent] ignores the interval @returns {Promise<void>} */
