@@ -80,11 +80,11 @@ func (u user) listClosures() []client.Closure {
 
 func TestDriverAndCoordinatorShareOneMap(t *testing.T) {
 	t.Parallel()
-	_, members, _ := startAttachedMesh(t, harness.Config{NodeCount: 3}, 0)
+	_, members, attached := startAttachedMesh(t, harness.Config{NodeCount: 3}, 1)
 	headquarters, pilot, directory := makeUser(t, members[0]), makeUser(t, members[1]), t.TempDir()
 	phone, startPhone := attachWithInvite(t, members[2], headquarters.runCeres(0, "invite", "--role", "attached").stdout)
 	startPhone()
-	driver, coordinator := openMap(t, phone), openMap(t, headquarters)
+	driver, coordinator := openMap(t, phone), openMap(t, makeUser(t, attached[0]))
 	driver.waitForText("#map-state", "No roads are published yet")
 	headquarters.runCeres(0, "publish", "roads", writeFile(t, directory, "roads.geojson", photoRoads))
 	driver.waitForCondition(`document.querySelector("#map-state").hidden`)
@@ -102,18 +102,16 @@ func TestDriverAndCoordinatorShareOneMap(t *testing.T) {
 	trip := []string{"run", "route", "--shared", "roads", "--", "--from=-19.61,34.74", "--to=-19.6,34.74"}
 	pilot.runCeres(0, trip...)
 
-	for _, page := range []browser{driver, coordinator} {
-		page.runActions(clickInList("#map-photos summary"))
-		page.waitForText("#map-photo-state", "No photos yet")
-	}
+	driver.runActions(clickInList("#map-photos summary"))
+	driver.waitForText("#map-photo-state", "cannot list other crews' photos")
+	coordinator.runActions(clickInList("#map-photos summary"))
+	coordinator.waitForText("#map-photo-state", "No photos yet")
 	pilot.runCeres(0, "submit", "triage", writeFile(t, directory, mapMarkup+".jpg", loadSample(t, "triage")), "--prefix", "triage/flight-4/")
 	pilot.withStdin("text").runCeres(3, "run", "triage", "-")
 	pilot.withStdin(`{"blur":0}`).runCeres(0, "run", "checksum", "-", "--id", "triage/flight-4/private")
-	for _, page := range []browser{driver, coordinator} {
-		page.waitForText("#map-photo-state", "Photos: 1, most water first. A low estimate does not show that a place is dry. Unreadable: 1.")
-		page.waitForText("#map-ranking", "1. "+mapMarkup+".jpgAbout 30% water")
-		page.waitForCondition(`document.querySelector("#map-ranking img").naturalWidth === 160`)
-	}
+	coordinator.waitForText("#map-photo-state", "Photos: 1, most water first. A low estimate does not show that a place is dry. Unreadable: 1.")
+	coordinator.waitForText("#map-ranking", "1. "+mapMarkup+".jpgAbout 30% water")
+	coordinator.waitForCondition(`document.querySelector("#map-ranking img").naturalWidth === 160`)
 	coordinator.waitForCondition(`document.querySelector("#map-flights option").value === "triage/flight-4/"`)
 	coordinator.runActions(chromedp.SendKeys("#map-flight", "triage/flight-4/\t"))
 	coordinator.waitForCondition(`/^Photos: 1,.*dry.$/.test(document.querySelector("#map-photo-state").textContent)`)

@@ -10,6 +10,9 @@ import (
 )
 
 func (s *Server) listPhotos(writer http.ResponseWriter, request request) error {
+	if s.config.Device.IsGuest() { // Its proxy would list none.
+		return newError(client.CodeForbidden, "this device has a guest's rights, so it cannot list other crews' photos; sign in at another node to see them")
+	}
 	query, err := parseStrictQuery(request)
 	if err = cmp.Or(err, checkPrefix(query.Get("prefix"))); err != nil {
 		return err

@@ -93,7 +93,8 @@ export async function refreshMapPhotos() {
     if (list.version !== knownVersion && list.version !== version) setPhotos(list.photos, list.version);
     showText("map-photo-state", describeList(list), "hint");
   } catch (error) {
-    showText("map-photo-state", `The photos cannot be listed now, so new ones are missing: ${/** @type {Error} */ (error).message}.`, "notice warning");
+    const { status, message } = /** @type {import("./api.js").ApiError} */ (error);
+    showText("map-photo-state", `${status === 403 ? "No photos" : "The photos cannot be listed now, so new ones are missing"}: ${message}.`, "notice warning");
   }
 }
 

@@ -13,7 +13,6 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/event"
-	"cepheid.example/ceres/internal/crew/photo"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/template"
@@ -87,9 +86,9 @@ func (*Policy) MayRun(job *model.Job) bool {
 // MayRead allows any job whose ID the guest knows, except the stored file of a sheet.
 func (*Policy) MayRead(id string) bool { return !template.IsStoredSheet(id) }
 
-// MayList allows what the sum of a day and the map need.
+// MayList allows what the sum of a day needs.
 func (p *Policy) MayList(job *model.ListedJob) bool {
-	return p.MayRead(job.ID) && (sheet.IsResolverInput(job.ID, job.Spec.Program.Digest.String()) || photo.IsPhoto(job.Spec.Program.Digest))
+	return p.MayRead(job.ID) && sheet.IsResolverInput(job.ID, job.Spec.Program.Digest.String())
 }
 
 // FilterWrite allows a guest's own publications. It drops an index of closures, since this member has stored the report.

@@ -139,6 +139,12 @@ func TestProxyRefusesWhatAGuestTokenCannotDo(t *testing.T) {
 	if err != nil || member.GetCatalog().FindEntry(index.Key).HasWrite(1) {
 		t.Errorf("the guest's index of closures gives the error %v or is in effect; expected neither", err)
 	}
+	triage, err := memberFiles.InstallBuiltin(ctx, "triage")
+	requireNoError(t, err)
+	answer, _, err := member.Submit(ctx, node.Submission{ID: "triage/flight/1.jpg", Program: triage, Input: strings.NewReader("")})
+	if err != nil || answer.State == model.StateUnavailable {
+		t.Fatalf("the photo has the answer %+v and the error %v; expected a saved job", answer, err)
+	}
 	page, err := guest.ListPage(ctx, model.ListFilter{IncludesOutputs: true}, model.JobKey{})
 	requireNoError(t, err)
 	if len(page.Jobs) == 0 || slices.ContainsFunc(page.Jobs, func(job model.ListedJob) bool { return !strings.HasPrefix(job.ID, "tally/") }) {

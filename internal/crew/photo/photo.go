@@ -78,8 +78,7 @@ func NewService(device event.Device) *Service {
 	}
 }
 
-// IsPhoto reports whether the jobs of program are photos.
-func IsPhoto(program model.Digest) bool { return programs.FindName(program.String()) == programName }
+func isPhoto(program model.Digest) bool { return programs.FindName(program.String()) == programName }
 
 // List returns the photos whose IDs start with prefix, as of a few seconds ago.
 func (s *Service) List(ctx context.Context, prefix string) (*Listing, error) {
@@ -136,7 +135,7 @@ func (s *Service) listJobs(ctx context.Context, prefix string, listing *Listing)
 				"over %d jobs have an ID that starts with %.80q; name a flight by the prefix of its job IDs", MaxJobCount, prefix)}
 		}
 		if from == (model.JobKey{}) {
-			return slices.DeleteFunc(jobs, func(job model.ListedJob) bool { return !IsPhoto(job.Spec.Program.Digest) }), nil
+			return slices.DeleteFunc(jobs, func(job model.ListedJob) bool { return !isPhoto(job.Spec.Program.Digest) }), nil
 		}
 	}
 }
@@ -173,7 +172,7 @@ func (s *Service) listScores(ctx context.Context, prefix string, unread []model.
 		page, _ := s.device.ListPage(ctx, filter, from) // After a failure, the page is empty and the last.
 		for _, job := range page.Jobs {
 			var scores *client.PhotoScores
-			if IsPhoto(job.Spec.Program.Digest) && hasSucceeded(&job) && json.Unmarshal(job.Outcome.Output, &scores) == nil {
+			if isPhoto(job.Spec.Program.Digest) && hasSucceeded(&job) && json.Unmarshal(job.Outcome.Output, &scores) == nil {
 				s.scores[job.Outcome.OutputRef.Digest] = scores
 			}
 		}
