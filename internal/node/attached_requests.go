@@ -53,6 +53,7 @@ func getResponseCause(response *wire.ProxyResponse) model.Cause {
 // The wait of a repeated request ends when that of the first would have. finish may be nil; it runs while the proxy keeps the call's blobs.
 func (a *attachment) forward(ctx context.Context, request wire.ProxyRequest, wait time.Duration, finish func(context.Context, []model.Peer) error) (*wire.ProxyResponse, error) {
 	request.BypassesLoadLimits, request.AllowsDiskReserve = IsBypassingLoadLimits(ctx), allowsDiskReserve(ctx)
+	request.ReadsHint = readsHints(ctx)
 	if size := request.Change.CountItems(); size > 0 && len(wire.ProxyRequestFormat.Append(nil, &request)) >= transport.MaxMessageSize/2 {
 		return nil, fmt.Errorf("%w: a change of %d names needs a member", ErrTooLarge, size)
 	}

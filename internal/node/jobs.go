@@ -111,7 +111,12 @@ func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.An
 	if d.attachment != nil {
 		return d.attachment.requestAnswer(ctx, wire.ProxyRead, &model.Job{ID: id}, wait)
 	}
-	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) func() { return d.core.Read(id, wait, done) })
+	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) func() {
+		if readsHints(ctx) {
+			return d.core.ReadHint(id, wait, done)
+		}
+		return d.core.Read(id, wait, done)
+	})
 }
 
 // requestAnswer runs start as a step, unless ctx ends first. If ctx ends later, it calls the function that start has returned.

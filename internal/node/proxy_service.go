@@ -93,6 +93,9 @@ func (s proxyService) runRequest(ctx context.Context, from *model.Peer, request 
 	if request.BypassesLoadLimits {
 		ctx = BypassLoadLimits(ctx)
 	}
+	if request.ReadsHint {
+		ctx = ReadHints(ctx)
+	}
 	if request.AllowsDiskReserve {
 		ctx = AllowDiskReserve(ctx)
 	}

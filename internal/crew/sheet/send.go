@@ -95,7 +95,7 @@ func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID strin
 	if !resolver.IsDay(read.Day) || r.Event.Reason != "" {
 		read.Day = ""
 	}
-	r.reading, err = r.Templates.Prepare(ctx, read)
+	r.reading, err = r.Templates.Prepare(node.ReadHints(ctx), read) // the job follows, and needs the majority
 	if err == nil && isChecked && loaded != nil {
 		if earlier := loaded.GetRecords().GetEvent(r.ID); earlier != nil { // a retry
 			return "", loaded, nil
@@ -107,7 +107,8 @@ func (r *sending) prepare(ctx context.Context, isChecked bool) (repeatedID strin
 
 // send writes the one job of the sheet. target has the sheet that it corrects. It returns no snapshot if the job is pending.
 func (r *sending) send(ctx context.Context, target *snapshot) (state client.Sheet, loaded *snapshot, err error) {
-	found := r.startLookup(ctx, resolver.IndexQuery{IDs: []string{r.ID}})
+	hintContext := node.ReadHints(ctx)
+	found := r.startLookup(hintContext, resolver.IndexQuery{IDs: []string{r.ID}})
 	defer found.hints.Wait()
 	found.isSending = true
 	ownEntry := resolver.IndexEntry{Key: resolver.FormatContentKey(r.Event.Fingerprint), Value: r.ID}
@@ -120,7 +121,7 @@ func (r *sending) send(ctx context.Context, target *snapshot) (state client.Shee
 	} else {
 		predicted := resolver.NewRecords()
 		predicted.AddJob(&resolver.Job{ID: r.ID, Sent: new(r.Event), Output: r.reading.Output, Stderr: r.reading.Stderr})
-		concurrent.Go(func() { _ = found.addOwnEntries(ctx, predicted.Resolve(""), ownEntry) })
+		concurrent.Go(func() { _ = found.addOwnEntries(hintContext, predicted.Resolve(""), ownEntry) })
 	}
 	saved, isNew, err := r.submitJob(ctx)
 	if err != nil {
@@ -135,13 +136,13 @@ func (r *sending) send(ctx context.Context, target *snapshot) (state client.Shee
 		return state, nil, lateErr
 	}
 	concurrent.Wait()
-	isIndexed := target != nil || found.addOwnEntries(ctx, alone, ownEntry) == nil // makes no request if the prediction was right
+	isIndexed := target != nil || found.addOwnEntries(hintContext, alone, ownEntry) == nil // makes no request if the prediction was right
 	isNewContent := found.lists[ownEntry.Key] != nil && found.lists[ownEntry.Key][0] == r.ID
 	if !isNew || !isNewContent { // later values may follow its own
 		clear(found.lists)
 	}
 	if isIndexed {
-		loaded = found.finish(ctx)
+		loaded = found.finish(hintContext)
 	}
 	if loaded == nil {
 		if loaded, err = r.load(ctx, makeSheetScope(r.ID)); err != nil {

@@ -77,12 +77,23 @@ func (s *Scheduler) submitJob(job *model.Job, origin *attachedWorker, wait time.
 // Read calls done once: when the job is committed or not found, when it is saved and wait has passed, or when nothing can be proven.
 // cancel is as in Submit.
 func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	return s.startReader(id, wait, false, done)
+}
+
+// ReadHint is Read without the barrier of "not found", which takes one round trip instead of four. That answer
+// may miss a job that was saved in a view that this device has not installed, so no promise may depend on it.
+func (s *Scheduler) ReadHint(id string, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	return s.startReader(id, wait, true, done)
+}
+
+func (s *Scheduler) startReader(id string, wait time.Duration, readsHint bool, done func(model.Answer)) (cancel func()) {
 	key, c := model.HashJobID(id), &client{done: done}
 	switch {
 	case s.answerLocally(key, c):
 	case !s.env.HasMajority():
 		s.lookUpWithoutMajority(key, c)
 	default:
+		c.readsHint = readsHint
 		s.lookUpJob(key, c, wait)
 	}
 	return func() { s.cancelClient(key, c) }

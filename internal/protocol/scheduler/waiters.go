@@ -30,10 +30,12 @@ type client struct {
 
 	// lacksInput marks a client of SubmitToOrigin.
 	lacksInput bool
-	isOwner    bool
-	needsRead  bool
-	isInRead   bool // the read in progress began after this client arrived
-	isDue      bool // its wait is over
+	// readsHint marks a client of ReadHint.
+	readsHint bool
+	isOwner   bool
+	needsRead bool
+	isInRead  bool // the read in progress began after this client arrived
+	isDue     bool // its wait is over
 	// precedesCommit means that the job has just committed, so that its group has the output.
 	precedesCommit bool
 	evidence       *model.Answer
@@ -169,6 +171,15 @@ func (w *waiterSet) startRead() {
 		c.isInRead = true
 	}
 	w.read = w.scheduler.register.StartRead(w.key, w.handleReadResult)
+	w.read.OnAbsent = w.answerHintReaders
+}
+
+func (w *waiterSet) answerHintReaders() {
+	for _, c := range slices.Clone(w.clients) {
+		if c.readsHint && c.isInRead && c.evidence == nil {
+			w.answer(c, model.Answer{State: model.StateNotFound})
+		}
+	}
 }
 
 func (w *waiterSet) handleReadResult(answer model.Answer) {

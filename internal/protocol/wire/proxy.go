@@ -87,6 +87,7 @@ const (
 type ProxyRequest struct {
 	Operation                             ProxyOperation
 	BypassesLoadLimits, AllowsDiskReserve bool
+	ReadsHint                             bool
 	Job                                   model.Job
 	// Worker, unless it is zero, asks for Job to run on the device itself, without a copy of its input.
 	Worker model.WorkerOffer
@@ -143,7 +144,7 @@ type ProxyResponse struct {
 func codeProxyRequest(c *coder, request *ProxyRequest) {
 	codeUint(c, &request.Operation)
 	c.require(request.Operation < ProxyOperationCount, "a known operation")
-	codeFlags(c, &request.BypassesLoadLimits, &request.AllowsDiskReserve)
+	codeFlags(c, &request.BypassesLoadLimits, &request.AllowsDiskReserve, &request.ReadsHint)
 	codeUint(c, &request.WaitMillis)
 	switch request.Operation {
 	case ProxySubmit:
