@@ -119,8 +119,10 @@ func (s *Service) loadWhole(ctx context.Context, requested scope) (*snapshot, er
 // readScope lists all that is not summarized. It repeats that with fewer exclusions if the listing shows a summary to be outdated.
 func (s *Service) readScope(ctx context.Context, requested scope) (*snapshot, error) {
 	now := s.getTimeInKnownZone().Round(0)
-	if s.loader.expectsSummaries.Swap(false) || now.Sub(s.loader.loadTime) > maxUnsummarizedDays*24*time.Hour {
+	if s.loader.expectsSummaries.Swap(false) {
 		s.loader.summarizedDays = nil
+	} else if now.Sub(s.loader.loadTime) > maxUnsummarizedDays*24*time.Hour {
+		s.loader.summarizedDays = s.guessSummarizedDays(ctx, formatDate(now))
 	}
 	s.loader.loadTime = now
 	excluded := slices.DeleteFunc(slices.Clone(s.loader.summarizedDays), requested.needsDay)

@@ -119,3 +119,19 @@ func TestSenderThatHasSleptEndsItsAcceptanceAtOnce(t *testing.T) {
 		s.runLines("cut 1\nsum day1 -> 1 awaits:1")
 	})
 }
+
+func TestFirstSumOfANodeListsOnceAmongSummarizedDays(t *testing.T) {
+	s := newScript(t)
+	for day := -maxUnsummarizedDays; day <= 1; day++ {
+		for index := range minSummarizedSheets {
+			s.runLines(fmt.Sprintf("send S%d=%d day=%s confirm_day", index, 10+day, formatDay(day)))
+		}
+	}
+	s.runLines("sum day1 -> 550\nrun\non 1")
+	countBefore := s.mesh.CountListings()
+	s.runLines("sum day1 -> 550")
+	if count := s.mesh.CountListings() - countBefore; count != 1 {
+		t.Errorf("the sum read %d pages; expected 1", count)
+	}
+	s.runLines("on 0\nsend Late=5 day=day0\non 2\nsum day1 -> 550 silent:Late") // the hint is outdated
+}

@@ -13,6 +13,7 @@ import (
 
 	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/crew/sheet/resolver"
+	"cepheid.example/ceres/internal/node"
 )
 
 // A sum needs the sites and the files of all other days. So that it need not list them, a large past day has a stored summary,
@@ -29,6 +30,8 @@ const (
 	changePrefix        = eventPrefix + "change/"
 	summaryPrefix       = reservedPrefix + "summary/"
 	summaryHintPrefix   = hintPrefix + "summary/"
+	// summarizedHintPrefix and a day name the days that had summaries then.
+	summarizedHintPrefix = summaryHintPrefix + "days/"
 	// minSummarizedSheets is the number of sheets from which listing a day costs more than keeping its summary.
 	minSummarizedSheets = 50
 )
@@ -263,15 +266,34 @@ func (s *Service) storeSummaries(ctx context.Context) {
 		_, err := s.events.Append(ctx, fmt.Sprint(summaryHintPrefix, day, "/", before.days.changeCounts[day]), []byte(day))
 		return err
 	})
-	if err != nil || len(days) == 0 {
-		return
+	summarized := before.days.listSummarized(scope{})
+	if err == nil && len(days) > 0 {
+		err = s.storeDays(ctx, requested, before, days)
 	}
+	if summarized = append(summarized, days...); err == nil && len(summarized) > maxUnsummarizedDays {
+		slices.Sort(summarized)
+		_, _ = s.events.Append(ctx, summarizedHintPrefix+formatDate(s.getTimeInKnownZone()), encodeJSON(slices.Compact(summarized)))
+	}
+}
+
+// guessSummarizedDays spares a node's first load the listing that finds them. It returns nil without a hint of today or yesterday.
+func (s *Service) guessSummarizedDays(ctx context.Context, today string) (days []string) {
+	for _, day := range []string{today, resolver.AddDays(today, -1)} {
+		if hint, _ := s.events.Read(node.ReadHints(ctx), summarizedHintPrefix+day); hint != nil && json.Unmarshal(hint.Value, &days) == nil {
+			return days
+		}
+	}
+	return nil
+}
+
+// storeDays follows the hints of days, which were written after the load before.
+func (s *Service) storeDays(ctx context.Context, requested scope, before *snapshot, days []string) error {
 	after, err := s.loadWhole(ctx, requested)
 	if err != nil {
-		return
+		return err
 	}
 	values := s.encodeSummaries(after)
-	_ = runConcurrently(days, func(day string) error {
+	return runConcurrently(days, func(day string) error {
 		if values[day] == nil || after.days.changeCounts[day] != before.days.changeCounts[day] {
 			return nil
 		}
