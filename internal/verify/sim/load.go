@@ -136,7 +136,7 @@ func (c *client) handleAnswer(answer model.Answer) {
 	}
 	switch {
 	case answer.State == model.StateCommitted:
-		measured.latency = s.now - c.startTime
+		measured.latency, measured.phases = s.now-c.startTime, answer.Phases
 		if c.profile.onCommitted != nil {
 			c.profile.onCommitted(c, answer.Outcome)
 		}

@@ -149,12 +149,16 @@ func (s *simulation) classifyOrigin(measured *sample) string {
 func (s *simulation) noteRegionPhases(phases []regionPhase) {
 	for _, phase := range phases {
 		latencies, missCounts := map[string][]time.Duration{}, map[string]int{}
+		var direct []sample
 		for index := range s.statistics.samples {
 			measured := &s.statistics.samples[index]
 			if measured.startTime < phase.startTime || measured.startTime >= phase.endTime || measured.isIsolated {
 				continue
 			}
 			class := s.classifyOrigin(measured)
+			if class == "direct" {
+				direct = append(direct, *measured)
+			}
 			if measured.isRefused || measured.latency == never {
 				missCounts[class]++
 				latencies[class] = append(latencies[class], never)
@@ -168,7 +172,7 @@ func (s *simulation) noteRegionPhases(phases []regionPhase) {
 				fmt.Fprintf(&table, "\n  %-16s %s, %.2f%% missed", class, formatPercentiles(latencies[class]), 100*float64(missCounts[class])/float64(count))
 			}
 		}
-		s.addNote("latency, %s:%s", phase.name, table.String())
+		s.addNote("latency, %s:%s\n  direct, %s", phase.name, table.String(), describeSlowestPhases(direct))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/verify/history"
 )
 
 // scaleWarmUpTime lets a founded mesh elect a leader, detect its sites and reach the steady state of churn.
@@ -35,6 +36,23 @@ func (s *simulation) foundMesh(deviceCount int) {
 	s.viewCache.BuildView(&snapshot, s.tuning.ShardCount)
 	s.startStoppedDevices()
 	s.distributeProgram()
+}
+
+// runJoinStorm gives the joiners the program, so that only the views delay the jobs.
+func runJoinStorm(s *simulation) {
+	newCount, duration := s.options.DeviceCount/2, s.options.Duration
+	s.foundMesh(s.options.DeviceCount - newCount)
+	s.startLoad(s.getHeadlineLoad(), 2*settlingTime+duration)
+	s.runFor(2 * settlingTime)
+	startTime := s.now
+	for range newCount {
+		s.startSlots([]*slot{s.addSlot()}, duration)
+	}
+	s.runMeasured(duration)
+	s.awaitReadiness("the last start", history.CommitTimeout)
+	s.noteLatency("before the storm", startTime-settlingTime, startTime)
+	s.noteLatency("in the storm", startTime, startTime+duration)
+	s.finishScenario()
 }
 
 // runScale measures what a device, the leader and a backhaul carry under field churn. It has backhauls only if Options.SiteCount is set.

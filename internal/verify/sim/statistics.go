@@ -48,6 +48,7 @@ type sample struct {
 	isRefused   bool          // at least once
 	refusalTime time.Duration // from startTime to the last refusal
 	origin      *slot
+	phases      *model.PhaseTimes // nil unless the answer had them
 	isPhoto     bool
 	isIsolated  bool // submitted on a minority side
 }
@@ -135,10 +136,11 @@ func formatPercentiles(values []time.Duration) string {
 // noteLatency describes the jobs submitted on the majority side in [startTime, endTime).
 func (s *simulation) noteLatency(label string, startTime, endTime time.Duration) {
 	var latencies []time.Duration
+	var selected []sample
 	missCount, slowCount := 0, 0
 	for _, measured := range s.statistics.samples {
 		if measured.startTime >= startTime && measured.startTime < endTime && !measured.isIsolated {
-			latencies = append(latencies, measured.latency)
+			latencies, selected = append(latencies, measured.latency), append(selected, measured)
 			if measured.isRefused || measured.latency == never {
 				missCount++
 			}
@@ -148,7 +150,30 @@ func (s *simulation) noteLatency(label string, startTime, endTime time.Duration)
 		}
 	}
 	getPercent := func(count int) float64 { return 100 * float64(count) / float64(max(1, len(latencies))) }
-	s.addNote("latency %s: %s, %.3f%% missed, %.2f%% above %v", label, formatPercentiles(latencies), getPercent(missCount), getPercent(slowCount), headlineLatencyTarget)
+	s.addNote("latency %s: %s, %.3f%% missed, %.2f%% above %v\n  %s", label, formatPercentiles(latencies), getPercent(missCount), getPercent(slowCount),
+		headlineLatencyTarget, describeSlowestPhases(selected))
+}
+
+// describeSlowestPhases returns the mean time in each phase of the slowest 2% of those samples that have phases. It sorts samples.
+func describeSlowestPhases(samples []sample) string {
+	samples = slices.DeleteFunc(samples, func(measured sample) bool { return measured.phases == nil })
+	slices.SortStableFunc(samples, func(left, right sample) int { return cmp.Compare(right.latency, left.latency) })
+	slowest, otherTime := samples[:(len(samples)+49)/50], time.Duration(0)
+	var totals [model.JobPhaseCount]time.Duration
+	for _, measured := range slowest {
+		otherTime += measured.latency - measured.phases.ComputeTotal()
+		for phase := range model.JobPhaseCount {
+			totals[phase] += measured.phases.GetTime(phase)
+		}
+	}
+	var text strings.Builder
+	count := time.Duration(max(1, len(slowest)))
+	for phase := range model.JobPhaseCount {
+		if mean := (totals[phase] / count).Milliseconds(); mean > 0 {
+			fmt.Fprintf(&text, "%v %d, ", phase, mean)
+		}
+	}
+	return fmt.Sprintf("slowest 2%%: %sclient %d ms", text.String(), (otherTime / count).Milliseconds())
 }
 
 // runMeasured advances time by duration and notes the traffic of that period.
