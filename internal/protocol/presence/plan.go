@@ -5,6 +5,9 @@ import "math"
 // errorBits sizes the sample: a minority passes a poll with probability at most 2^-errorBits (B3).
 const errorBits = 80
 
+// A small change adds and removes up to usualTurnoverPercent of the members, and maxTurnoverPercent more in a discovery storm.
+const usualTurnoverPercent, maxTurnoverPercent = 2, 10
+
 // A poll asks minSpareCount members, and one in spareDivisor, beyond the replies that it needs. At 1% loss each
 // way and field churn, over 99% of polls then succeed without a retransmission.
 const (
@@ -23,16 +26,19 @@ type plan struct {
 }
 
 // getChangeLimit returns how many devices the successor of a view of count members may add and remove without delaying a poll.
-func getChangeLimit(count int) int { return 1 + count/50 }
+func getChangeLimit(count int, turnoverPercent uint8) int {
+	return 1 + count*(usualTurnoverPercent+int(turnoverPercent))/100
+}
 
 // getQuorumSize returns the number of members that are a barrier quorum both of a view whose
 // GetBarrierCount is count, and of every successor within the change limit.
-func getQuorumSize(count int) int { return (count+getChangeLimit(count))/2 + 1 }
+func getQuorumSize(count int, turnoverPercent uint8) int {
+	return (count+getChangeLimit(count, turnoverPercent))/2 + 1
+}
 
-// makePlan returns the smallest poll of the presentCount members that fewer than a quorum of count pass
+// makePlan returns the smallest poll of the presentCount members that fewer than quorumSize pass
 // with probability at most 2^-errorBits. From a quorum of replies on, that probability is 0.
-func makePlan(count, presentCount, maxSize int) plan {
-	quorumSize := getQuorumSize(count)
+func makePlan(quorumSize, presentCount, maxSize int) plan {
 	for requiredCount := 1; quorumSize <= presentCount; requiredCount++ {
 		sampleSize := min(presentCount, addSpares(requiredCount))
 		if sampleSize > maxSize {

@@ -21,7 +21,7 @@ func TestMinorityPassesWithinTheErrorBound(t *testing.T) {
 	for _, count := range []int{17, 50, 100, 150, 300, 1000, 4000, 20000} {
 		for _, presentPercent := range []int{100, 98, 90, 80, 70, 60, 51} {
 			presentCount := (count*presentPercent + 99) / 100
-			planned := makePlan(count, presentCount, machine.DefaultTuning().MaxPollSize)
+			planned := makePlan(getQuorumSize(count, 0), presentCount, machine.DefaultTuning().MaxPollSize)
 			t.Logf("count %d, present %d: %+v", count, presentCount, planned)
 			if planned.sampleSize == 0 {
 				if presentPercent >= 80 {
@@ -29,7 +29,7 @@ func TestMinorityPassesWithinTheErrorBound(t *testing.T) {
 				}
 				continue
 			}
-			passing := countPassingSamples(planned, presentCount, getQuorumSize(count)-1)
+			passing := countPassingSamples(planned, presentCount, getQuorumSize(count, 0)-1)
 			if planned.isSampled == (passing.Sign() == 0) {
 				t.Errorf("count %d, present %d: isSampled is %t, but %v samples pass without a quorum", count, presentCount, planned.isSampled, passing)
 			}
@@ -42,10 +42,12 @@ func TestMinorityPassesWithinTheErrorBound(t *testing.T) {
 
 func TestQuorumIsAMajorityOfEverySmallSuccessor(t *testing.T) {
 	for count := 2; count <= 4000; count++ {
-		for removedCount := range getChangeLimit(count) + 1 {
-			nextCount := count + getChangeLimit(count) - 2*removedCount
-			if keptCount := getQuorumSize(count) - removedCount; 2*keptCount <= nextCount {
-				t.Fatalf("count %d, %d removed: a quorum keeps %d of %d members; expected a majority", count, removedCount, keptCount, nextCount)
+		for percent := range uint8(maxTurnoverPercent + 1) {
+			for removedCount := range getChangeLimit(count, percent) + 1 {
+				nextCount := count + getChangeLimit(count, percent) - 2*removedCount
+				if keptCount := getQuorumSize(count, percent) - removedCount; 2*keptCount <= nextCount {
+					t.Fatalf("count %d, %d removed: a quorum keeps %d of %d members; expected a majority", count, removedCount, keptCount, nextCount)
+				}
 			}
 		}
 	}

@@ -71,7 +71,7 @@ func (p *Presence) getSitePlan() sitePlan {
 				sizes = append(sizes, len(site.Members))
 			}
 		}
-		p.sitePlan = makeSitePlan(sizes, p.countPopulation()-p.countSpareMembers(&placement.Site{}), getQuorumSize(p.getPollCount()))
+		p.sitePlan = makeSitePlan(sizes, p.countPopulation()-p.countSpareMembers(&placement.Site{}), p.getQuorumSize())
 		p.sitePlanEpoch = view.Epoch
 	}
 	return p.sitePlan

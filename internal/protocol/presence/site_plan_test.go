@@ -37,7 +37,7 @@ func TestMinorityPassesASampleOfSitesWithinTheErrorBound(t *testing.T) {
 		for _, size := range sizes {
 			count += size
 		}
-		quorumSize := getQuorumSize(count)
+		quorumSize := getQuorumSize(count, 0)
 		planned := makeSitePlan(sizes, count*4/5, quorumSize)
 		if planned.fraction == 0 || 4*planned.fraction > fractionSteps {
 			t.Fatalf("%d members in %d sites have the plan %+v; expected a sample of at most a quarter", count, len(sizes), planned)
@@ -57,7 +57,7 @@ func TestMinorityPassesASampleOfSitesWithinTheErrorBound(t *testing.T) {
 }
 
 func TestSmallSitesAreCountedExactly(t *testing.T) {
-	if planned := makeSitePlan(slices.Repeat([]int{125}, 8), 750, getQuorumSize(1000)); planned != (sitePlan{}) {
+	if planned := makeSitePlan(slices.Repeat([]int{125}, 8), 750, getQuorumSize(1000, 0)); planned != (sitePlan{}) {
 		t.Errorf("the plan is %+v; expected none", planned)
 	}
 }

@@ -65,7 +65,7 @@ func (p *Presence) countSpareMembers(own *placement.Site) int {
 // sendSitePolls asks each site's poller for an equal share of its members that are not remote. A repeated poll asks for all members, and the standbys too.
 func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
 	view, isRepeat := started.view, len(started.requests) == 0
-	started.requiredCount, started.siteCounts = getQuorumSize(p.getPollCount()), make(map[model.SiteID]int)
+	started.requiredCount, started.siteCounts = p.getQuorumSize(), make(map[model.SiteID]int)
 	if planned := p.getSitePlan(); planned.fraction > 0 && !isRepeat {
 		started.sitePlan = planned
 	}
