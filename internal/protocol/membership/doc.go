@@ -51,7 +51,7 @@
 // a record answers no round or ping until its disk has caught up.
 //
 // View changes: At most one a second, when there are joins, departures or marks. A view grows by at
-// most a quarter, or by three quarters up to the field size, and one change holds about 10 KB of
+// most a quarter, or by three quarters up to the field size or before the first job, and one change holds about 10 KB of
 // admissions and as much of removals at 4,000 members. The joiners farthest from any member are
 // admitted first, so that each site soon has a member. Rounds skip absent members while the others are
 // a quorum.
