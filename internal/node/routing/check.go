@@ -141,6 +141,9 @@ func (r *Router) advanceCheck(p *path, now time.Duration) {
 	}
 	p.sentCount++
 	p.nextProbeAt = now + max(minProbeInterval, p.roundTrip/2)
+	if p.mode == checkQuietly && p.link != nil && r.isOverlayLarge() {
+		p.nextProbeAt += p.roundTrip // No datagram waits for this check, and a repetition would carry its update again.
+	}
 	if p.sentCount == probeCount {
 		p.nextProbeAt += p.roundTrip
 	}
@@ -163,7 +166,7 @@ func (r *Router) failCheck(p *path, now time.Duration) {
 
 func (r *Router) setFailed(p *path, isFailed bool, now time.Duration) {
 	if p.isFailed != isFailed {
-		p.isFailed = isFailed
+		p.isFailed, p.failedAt = isFailed, now
 		if p.link != nil && !p.link.isToLeaf {
 			r.recordLinkChange(now)
 		}
@@ -338,7 +341,7 @@ func (r *Router) handleReply(p *path, reply *probe, local netip.Addr, now time.D
 		}
 	case p.link != nil:
 		r.recordAcknowledgment(p, reply, now)
-	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply):
+	case (reply.isActive || len(r.links) == 0) && r.needsUplink(p.id, reply) && r.isNeedLasting(p, reply, now):
 		// A peer that this probe has activated chooses its own uplinks, or a contact would list all its joiners.
 		r.addUplink(p, now)
 		p.link.site = reply.site

@@ -65,7 +65,7 @@ func (r *Router) isInOwnSite(id NodeID) bool {
 
 // listGateways returns the advertisements of the gateways of site, by ID. They may be dead.
 func (r *Router) listGateways(site model.SiteID) []*advertisement {
-	return r.getRoutes().gateways[site]
+	return r.getIndex().gateways[site]
 }
 
 func (r *Router) isOwnGateway(id NodeID) bool {
@@ -229,7 +229,7 @@ func (r *Router) findEgress(id NodeID) (egress *path) {
 
 // scoreForSite prefers a gateway that nobody suspects, and then an open one, which needs no hole.
 func (r *Router) scoreForSite(gateway *advertisement, other model.SiteID) uint64 {
-	isTrusted, isOpen := !r.getRoutes().isSuspected[gateway.origin], !gateway.isClosed
+	isTrusted, isOpen := !r.getIndex().isSuspected[gateway.origin], !gateway.isClosed
 	return uint64(packFlags(&isOpen, &isTrusted))<<62 | scoreGateway(gateway.origin, other)>>2
 }
 
@@ -254,7 +254,7 @@ func (r *Router) findIngress(id NodeID, now time.Duration) (ingress *path, prefe
 			preferred, bestScore = gateway.origin, score
 		}
 		isUsable := p != nil && p.isProven(now) ||
-			r.isOpenToOtherSites(gateway.origin, site) && !r.routes.isSuspected[gateway.origin] && (p == nil || !p.isFailed) && findMember(r.members, gateway.origin) != nil
+			r.isOpenToOtherSites(gateway.origin, site) && !r.getIndex().isSuspected[gateway.origin] && (p == nil || !p.isFailed) && findMember(r.members, gateway.origin) != nil
 		if isUsable && score >= ingressScore {
 			ingress, ingressScore = r.getPath(gateway.origin, now), score
 		}

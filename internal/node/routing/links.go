@@ -12,6 +12,11 @@ const (
 	keepaliveInterval = 4 * time.Second
 	linkTimeout       = 14 * time.Second
 
+	// Beyond largeOverlaySize advertisements, each adds floodDelayPerEntry to the time between two updates for another
+	// site, and to the time for which a link to another site must have failed before that is published.
+	largeOverlaySize                  = 40
+	floodDelayPerEntry, maxFloodDelay = 40 * time.Millisecond, 2 * time.Second
+
 	maxLinkCount = 8192
 	// pushIntervalPerLink paces a gateway's updates to its leaves, of which it may have thousands.
 	pushIntervalPerLink, minLeafPushInterval = 2 * time.Millisecond, 250 * time.Millisecond
@@ -77,7 +82,7 @@ func (r *Router) maintainLinks(now time.Duration) {
 		case p.isFailed && now < p.nextCheckAt:
 		case p.isFailed, l.isUplink && age > keepaliveInterval, age > 2*keepaliveInterval, l.hasAskedToMute != r.isMuted(p):
 			r.startCheck(p, checkQuietly, now)
-		case l.isToLeaf:
+		default:
 			r.pushChanges(p, now)
 		}
 	}
@@ -178,7 +183,7 @@ func (r *Router) recordAcknowledgment(p *path, reply *probe, now time.Duration) 
 
 // pushChanges sends the changes of the table over the link of p. A check retransmits them.
 func (r *Router) pushChanges(p *path, now time.Duration) {
-	if p.isFailed || p.link.isToLeaf && now-p.startedAt < max(minLeafPushInterval, time.Duration(len(r.links))*pushIntervalPerLink) {
+	if p.isFailed || now-p.startedAt < r.getPushInterval(p.link) {
 		return
 	}
 	for _, entry := range r.table.listChanges(p.link.acknowledgedVersion) {
@@ -188,6 +193,25 @@ func (r *Router) pushChanges(p *path, now time.Duration) {
 		}
 		p.link.acknowledgedVersion = entry.version
 	}
+}
+
+// getPushInterval returns the least time between two updates over l. A tick sends those that have waited.
+func (r *Router) getPushInterval(l *link) time.Duration {
+	switch {
+	case l.isToLeaf:
+		return max(minLeafPushInterval, time.Duration(len(r.links))*pushIntervalPerLink, r.getFloodDelay())
+	case l.site != r.site:
+		return r.getFloodDelay()
+	}
+	return 0
+}
+
+// isOverlayLarge reports whether the advertisements that every device receives would burden a narrow uplink.
+func (r *Router) isOverlayLarge() bool { return len(r.table.entries) > largeOverlaySize }
+
+// getFloodDelay grows with the overlay, as the number of its changes does.
+func (r *Router) getFloodDelay() time.Duration {
+	return min(maxFloodDelay, time.Duration(max(0, len(r.table.entries)-largeOverlaySize))*floodDelayPerEntry)
 }
 
 // isKnownTo reports whether the peer of l has supplied e, or gets it from another gateway.
@@ -201,7 +225,7 @@ func (r *Router) isMuted(p *path) bool {
 		return false
 	}
 	index := slices.IndexFunc(r.links, func(other *path) bool {
-		return other.link.isToGateway && !other.isFailed && !r.getRoutes().isSuspected[other.id]
+		return other.link.isToGateway && !other.isFailed && !r.getIndex().isSuspected[other.id]
 	})
 	return index >= 0 && r.links[index] != p
 }

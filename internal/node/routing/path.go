@@ -43,6 +43,9 @@ type path struct {
 	roundTrip time.Duration
 	// isFailed is set from a failed check until a probe is answered.
 	isFailed bool
+	failedAt time.Duration
+	// neededAt is when an uplink first seemed to be needed; see isNeedLasting.
+	neededAt time.Duration
 	usedAt   time.Duration
 	// isLocal means that both ends use their own private addresses, with a short round trip.
 	isLocal bool

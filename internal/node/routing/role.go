@@ -71,7 +71,7 @@ func (r *Router) updateRole(now time.Duration) {
 
 // areLinked reports whether one of gateways has links to all others that are not suspected. If not, only this device may join them.
 func (r *Router) areLinked(gateways []*advertisement) bool {
-	gateways = slices.DeleteFunc(slices.Clone(gateways), func(gateway *advertisement) bool { return r.getRoutes().isSuspected[gateway.origin] })
+	gateways = slices.DeleteFunc(slices.Clone(gateways), func(gateway *advertisement) bool { return r.getIndex().isSuspected[gateway.origin] })
 	return len(gateways) == 0 || slices.ContainsFunc(gateways, func(center *advertisement) bool {
 		return !slices.ContainsFunc(gateways, func(other *advertisement) bool {
 			return other != center && !r.table.isLinked(center.origin, other.origin)

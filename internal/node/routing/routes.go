@@ -27,18 +27,57 @@ func (r route) isConnected() bool { return r.firstHop != nil && r.cost < failure
 // routeTable is derived from the links and the advertisements when it is next needed.
 type routeTable struct {
 	isStale     bool
-	routes      map[NodeID]route
+	routes      map[NodeID]route // nil until getRoutes needs them
 	isSuspected map[NodeID]bool
 	gateways    map[model.SiteID][]*advertisement // by ID
 	// backbone has the gateways to which working links between gateways lead from this device.
 	backbone map[NodeID]bool
 }
 
-func (r *Router) getRoutes() *routeTable {
+// getIndex returns the table without its routes and its backbone, which a leaf seldom needs.
+func (r *Router) getIndex() *routeTable {
 	if r.routes.isStale {
+		r.routes = r.computeIndex()
+	}
+	return &r.routes
+}
+
+func (r *Router) getRoutes() *routeTable {
+	if r.getIndex().routes == nil {
 		r.routes = r.computeRoutes(r.id)
 	}
 	return &r.routes
+}
+
+// computeIndex suspects a device on the word of one in its site, or of two others. One device behind a full
+// uplink suspects all its neighbors, and each site would then leave the holes that it has punched to them.
+func (r *Router) computeIndex() routeTable {
+	index, reportCounts := routeTable{isSuspected: map[NodeID]bool{}, gateways: map[model.SiteID][]*advertisement{}}, map[NodeID]int{}
+	for _, e := range r.table.entries {
+		if e.role == roleGateway {
+			index.gateways[e.site] = append(index.gateways[e.site], e.advertisement)
+		}
+		for _, suspect := range e.suspects {
+			reportCounts[suspect]++
+			if subject := r.table.find(suspect); subject == nil || subject.site == e.site || reportCounts[suspect] > 1 || !r.isOverlayLarge() {
+				index.isSuspected[suspect] = true
+			}
+		}
+	}
+	for _, siblings := range index.gateways {
+		slices.SortFunc(siblings, func(left, right *advertisement) int { return cmp.Compare(left.origin, right.origin) })
+	}
+	for _, p := range r.links {
+		if !p.link.isToLeaf && r.isOwnLinkFailed(p) {
+			index.isSuspected[p.id] = true
+		}
+	}
+	return index
+}
+
+func (r *Router) isOwnLinkFailed(p *path) bool {
+	subject := r.table.find(p.id)
+	return p.isFailed || subject != nil && slices.Contains(subject.suspects, r.id)
 }
 
 // findRouteOrGateway returns the route to id or, for a leaf, to the nearest other gateway of its site.
@@ -65,7 +104,7 @@ func (r *Router) findRouteIn(routes *routeTable, id NodeID) route {
 // isConnected reports whether working links lead to id, or to a gateway that stands for it.
 func (r *Router) isConnected(id NodeID) bool {
 	p := r.paths[id]
-	return r.findRouteOrGateway(id).isConnected() || p != nil && p.link != nil && !p.isFailed
+	return p != nil && p.link != nil && !p.isFailed || r.findRouteOrGateway(id).isConnected()
 }
 
 type candidate struct {
@@ -76,24 +115,19 @@ type candidate struct {
 // computeRoutes runs Dijkstra's algorithm without the device excluded.
 // Ties depend on the order of the links, so devices spread over equal relays.
 func (r *Router) computeRoutes(excluded NodeID) routeTable {
-	routes, isSuspected := make(map[NodeID]route, len(r.table.entries)), map[NodeID]bool{}
+	routes, isSuspected, gateways := make(map[NodeID]route, len(r.table.entries)), r.getIndex().isSuspected, r.getIndex().gateways
+	// isReported holds the devices that any neighbor suspects.
+	isReported := map[NodeID]bool{}
 	routes[r.id], routes[excluded] = route{}, route{}
 	edges := make(map[NodeID][]edge, len(r.table.entries))
-	gateways := map[model.SiteID][]*advertisement{}
 	for _, e := range r.table.entries {
-		if e.role == roleGateway {
-			gateways[e.site] = append(gateways[e.site], e.advertisement)
-		}
 		for _, uplink := range e.uplinks {
 			edges[e.origin] = append(edges[e.origin], uplink)
 			edges[uplink.neighbor] = append(edges[uplink.neighbor], edge{e.origin, uplink.cost})
 		}
 		for _, suspect := range e.suspects {
-			isSuspected[suspect] = true
+			isReported[suspect] = true
 		}
-	}
-	for _, siblings := range gateways {
-		slices.SortFunc(siblings, func(left, right *advertisement) int { return cmp.Compare(left.origin, right.origin) })
 	}
 	// A first hop must cost what it costs in the others' routes, or two neighbors may each route through the other.
 	advertisedCosts := make(map[NodeID]uint8, len(edges[r.id]))
@@ -112,9 +146,8 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 			}
 		}
 		cost := int32(cmp.Or(advertisedCosts[p.id], p.link.cost))
-		if subject := r.table.find(p.id); p.isFailed || subject != nil && slices.Contains(subject.suspects, r.id) {
+		if r.isOwnLinkFailed(p) {
 			cost += failureCost
-			isSuspected[p.id] = true
 		}
 		heap.Push(&queue, candidate{route{firstHop: p, cost: cost, hopCount: 1}, p.id})
 	}
@@ -132,17 +165,17 @@ func (r *Router) computeRoutes(excluded NodeID) routeTable {
 			if isSuspected[nearest.id] {
 				extended.cost += suspicionCost
 			}
-			if (isSuspected[nearest.id] || isSuspected[next.neighbor]) && r.table.isLinkFailed(nearest.id, next.neighbor) {
+			if (isReported[nearest.id] || isReported[next.neighbor]) && r.table.isLinkFailed(nearest.id, next.neighbor) {
 				extended.cost += failureCost
 			}
 			heap.Push(&queue, candidate{extended, next.neighbor})
 		}
 	}
-	return routeTable{routes: routes, isSuspected: isSuspected, gateways: gateways, backbone: r.findBackbone(edges, isSuspected)}
+	return routeTable{routes: routes, isSuspected: isSuspected, gateways: gateways, backbone: r.findBackbone(edges, isReported)}
 }
 
 // findBackbone starts at this device if it is a gateway, and otherwise at its own gateways.
-func (r *Router) findBackbone(edges map[NodeID][]edge, isSuspected map[NodeID]bool) map[NodeID]bool {
+func (r *Router) findBackbone(edges map[NodeID][]edge, isReported map[NodeID]bool) map[NodeID]bool {
 	backbone := map[NodeID]bool{}
 	var pending []NodeID
 	addGateway := func(id NodeID) {
@@ -159,7 +192,7 @@ func (r *Router) findBackbone(edges map[NodeID][]edge, isSuspected map[NodeID]bo
 	for index := 0; index < len(pending); index++ {
 		id := pending[index]
 		for _, next := range edges[id] {
-			if !isSuspected[id] && !isSuspected[next.neighbor] || !r.table.isLinkFailed(id, next.neighbor) {
+			if !isReported[id] && !isReported[next.neighbor] || !r.table.isLinkFailed(id, next.neighbor) {
 				addGateway(next.neighbor)
 			}
 		}

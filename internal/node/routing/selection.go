@@ -236,7 +236,7 @@ func (r *Router) findShortcut(id NodeID, best route, now time.Duration) *path {
 		return nil
 	}
 	for _, uplink := range subject.uplinks {
-		if p := r.paths[uplink.neighbor]; p != nil && p.isProven(now) && !r.routes.isSuspected[p.id] && !r.table.isLinkFailed(id, p.id) {
+		if p := r.paths[uplink.neighbor]; p != nil && p.isProven(now) && !r.getIndex().isSuspected[p.id] && !r.table.isLinkFailed(id, p.id) {
 			return p
 		}
 	}

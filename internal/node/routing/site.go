@@ -144,7 +144,7 @@ func (r *Router) reachesFirstGateway() bool {
 		if gateway.origin == r.id {
 			return true
 		}
-		if r.isConnected(gateway.origin) && !r.routes.isSuspected[gateway.origin] {
+		if r.isConnected(gateway.origin) && !r.getIndex().isSuspected[gateway.origin] {
 			p := r.paths[gateway.origin]
 			return p != nil && p.isLocal && !p.isFailed
 		}

@@ -224,7 +224,7 @@ func (r *Router) makeAdvertisement(now time.Duration) *advertisement {
 		if p.link.isUplink && len(own.uplinks) < maxUplinkCount {
 			own.uplinks = append(own.uplinks, edge{p.id, p.link.cost})
 		}
-		if p.isFailed && !p.link.isToLeaf && len(own.suspects) < maxSuspectCount {
+		if p.isFailed && !p.link.isToLeaf && (p.link.site == r.site || now-p.failedAt >= 2*r.getFloodDelay()) && len(own.suspects) < maxSuspectCount {
 			own.suspects = append(own.suspects, p.id)
 		}
 	}

@@ -30,9 +30,11 @@ const (
 type explorer struct {
 	nextAt        time.Duration
 	doublingCount int
+	// leafHeldUntil outlasts resetBackoff. In a large overlay something changes in every tick, and the gateways explore too.
+	leafHeldUntil time.Duration
 }
 
-func (e *explorer) resetBackoff() { *e = explorer{} }
+func (e *explorer) resetBackoff() { e.nextAt, e.doublingCount = 0, 0 }
 
 // uplinkCounts has the total of uplinks. The others count working links of either end, except to leaves and to this site's gateways.
 type uplinkCounts struct{ total, working, open, openGateways, otherSubnet int }
@@ -91,6 +93,19 @@ func (r *Router) needsUplink(id NodeID, reply *probe) bool {
 	return r.isUplinkUseful(id, counts) && (!isLeaf || len(r.links) == 0 || !r.isConnected(id))
 }
 
+// isNeedLasting waits for the advertisements that are still on their way, before a connected device adds a link to another site.
+// Until they arrive, a new gateway looks like another part of the overlay, and each such link is one more advertisement.
+func (r *Router) isNeedLasting(p *path, reply *probe, now time.Duration) bool {
+	const hopCount, maxAge = 4, time.Minute
+	if reply.site == r.site || !r.isAttached && r.countUplinks().working < minUplinkCount {
+		return true
+	}
+	if now-p.neededAt > maxAge {
+		p.neededAt = now
+	}
+	return now-p.neededAt >= hopCount*r.getFloodDelay()
+}
+
 func (r *Router) isUplinkUseful(id NodeID, counts uplinkCounts) bool {
 	member, subject := findMember(r.members, id), r.table.find(id)
 	isGateway := subject != nil && subject.role == roleGateway
@@ -144,10 +159,13 @@ func (r *Router) considerStream(p *path, now time.Duration) {
 // explore probes candidates for uplinks. handleReply adds those that answer.
 func (r *Router) explore(now time.Duration) {
 	isWaiting := r.role == roleWaiting
-	if now < r.explorer.nextAt && !isWaiting || isWaiting && r.hasWorkingLink() {
+	if now < r.explorer.nextAt && !isWaiting || r.role == roleLeaf && now < r.explorer.leafHeldUntil || isWaiting && r.hasWorkingLink() {
 		return
 	}
 	r.explorer.nextAt = now + tickInterval<<r.explorer.doublingCount
+	if r.role == roleLeaf && r.isOverlayLarge() {
+		r.explorer.leafHeldUntil = now + tickInterval<<maxExplorationDoublings
+	}
 	r.explorer.doublingCount = min(r.explorer.doublingCount+1, maxExplorationDoublings)
 	counts, budget, staysLocal := r.countUplinks(), exploredCount, false
 	probeCandidate := func(id NodeID, isUseful bool) {
