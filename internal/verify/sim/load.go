@@ -76,7 +76,10 @@ func (s *simulation) startLoad(profile loadProfile, duration time.Duration) {
 		job := s.createJob()
 		first := s.createClient(&profile, job, submitters[rank])
 		first.sampleIndex = len(s.statistics.samples)
-		s.statistics.samples = append(s.statistics.samples, sample{startTime: s.now, latency: never, origin: first.slot, isIsolated: s.isCutOff(first.slot), isPhoto: profile.program == photoProgram})
+		s.statistics.samples = append(s.statistics.samples, sample{
+			startTime: s.now, latency: never, origin: first.slot,
+			isIsolated: s.isCutOff(first.slot), isPhoto: profile.program == photoProgram, needsRelay: s.needsRelay(first.slot, job),
+		})
 		first.sendRequest()
 		if s.random.drawChance(profile.rivalProbability) {
 			s.createClient(&profile, job, drawChoice(s.random, s.slots...)).sendRequest()

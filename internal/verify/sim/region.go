@@ -48,6 +48,7 @@ func (s *simulation) useRegion(hasNAT bool) {
 	siteCount := cmp.Or(s.options.SiteCount, max(3, s.options.DeviceCount/regionMeanSiteSize))
 	s.options.SiteCount = siteCount
 	s.useBackhauls()
+	s.executor.hasAttachedWorkers = true
 	random, sizes := newGenerator(1), listRegionSiteSizes(s.options.DeviceCount, siteCount)
 	slices.Reverse(sizes)
 	if hasNAT {

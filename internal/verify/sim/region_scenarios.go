@@ -130,6 +130,14 @@ func (s *simulation) finishRegionScenario() {
 	s.finishScenario()
 }
 
+// needsRelay reports whether a NAT with random ports separates origin from a member of the group of job.
+func (s *simulation) needsRelay(origin *slot, job *trackedJob) bool {
+	return s.regionSites != nil && s.topology != nil && slices.ContainsFunc(s.listGroupDevices(s.latestView.GetGroup(job.key.GetShard())), func(d *device) bool {
+		kinds := []siteKind{s.topology.getKind(origin.site), s.topology.getKind(d.slot.site)}
+		return d.slot.site != origin.site && slices.Contains(kinds, siteRandomNAT) && !slices.Contains(kinds, siteRouted)
+	})
+}
+
 // classifyOrigin names the group of sites whose target applies to the job.
 func (s *simulation) classifyOrigin(measured *sample) string {
 	switch site := s.regionSites[measured.origin.site]; {
@@ -139,7 +147,7 @@ func (s *simulation) classifyOrigin(measured *sample) string {
 		return "satellite"
 	case site.uplink < wideUplink:
 		return "under 10 Mbit/s"
-	case s.topology != nil && s.topology.getKind(measured.origin.site) == siteRandomNAT:
+	case measured.needsRelay:
 		return "relayed"
 	}
 	return "direct"

@@ -55,6 +55,27 @@ func runJoinStorm(s *simulation) {
 	s.finishScenario()
 }
 
+// runCut compares the latency on the majority side with that before the cut.
+func runCut(s *simulation) {
+	s.foundMesh(s.options.DeviceCount)
+	duration := s.options.Duration
+	s.startChurn(2*settlingTime+duration, 0.5)
+	s.startLoad(s.getHeadlineLoad(), 2*settlingTime+duration)
+	s.runFor(2 * settlingTime)
+	devices, startTime := s.listDevices(), s.now
+	shuffleSlice(s.random, devices)
+	s.startPartition(s.selectDevices(devices[:2*len(devices)/5]...), false, duration)
+	s.runMeasured(duration - time.Millisecond)
+	s.addNote("%d shards blocked before the heal", s.countBlockedShards())
+	s.runFor(time.Millisecond)
+	s.awaitReadiness("the heal", history.CommitTimeout)
+	s.runFor(clientTimeout)
+	s.noteLatency("before the cut", startTime-settlingTime, startTime)
+	s.noteLatency("in the first 8 s of the cut", startTime, startTime+failoverTime)
+	s.noteLatency("in the rest of the cut", startTime+failoverTime, startTime+duration)
+	s.finishScenario()
+}
+
 // runScale measures what a device, the leader and a backhaul carry under field churn. It has backhauls only if Options.SiteCount is set.
 func runScale(s *simulation) {
 	if s.options.SiteCount > 0 {

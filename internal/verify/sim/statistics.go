@@ -49,6 +49,7 @@ type sample struct {
 	refusalTime time.Duration // from startTime to the last refusal
 	origin      *slot
 	phases      *model.PhaseTimes // nil unless the answer had them
+	needsRelay  bool              // in the region
 	isPhoto     bool
 	isIsolated  bool // submitted on a minority side
 }
