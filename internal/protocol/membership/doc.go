@@ -43,7 +43,7 @@
 // Leader: One member runs a heartbeat round each second, proposes views, and starts a barrier round at
 // most every 50 ms while there are requests. Below 256 members the pause shrinks to 0.2 ms per member,
 // but not below the round trip. After 1.75 s of silence, or 0.5 s after the accept round of a small change, the others take over in a per-epoch order, 300
-// ms apart. Rounds without a quorum postpone other candidates, but at most once in 3 s, because their
+// ms apart and other sites first. Rounds without a quorum postpone other candidates, but at most once in 3 s, because their
 // origins may be unable to receive. While it is silent or marked, barrier requests go to the next rank.
 //
 // Eviction: After 3 s of missing rounds that reached a quorum, through several relays and directly, and
