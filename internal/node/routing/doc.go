@@ -25,6 +25,9 @@
 // computes shortest routes when it needs them. A device adds an uplink to any device that it reaches directly and
 // not through the overlay, so the overlay connects whatever the network connects. uplinks.go has the other rules.
 //
+// Beyond 40 advertisements the overlay is large. Updates for other sites and for leaves are then batched for up to
+// 2 s, a device in another site is suspected only on two reports, and a new link waits for the advertisements under way.
+//
 // # Gateways
 //
 // Each site elects three gateways. A member that reaches all of them drops its other links, withdraws its

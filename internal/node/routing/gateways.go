@@ -77,7 +77,9 @@ func (r *Router) isOwnGateway(id NodeID) bool {
 func (r *Router) listLiveGateways() []*advertisement {
 	return slices.DeleteFunc(slices.Clone(r.listGateways(r.site)), func(gateway *advertisement) bool {
 		p := r.paths[gateway.origin]
-		return (p == nil || p.peer == nil) && findMember(r.members, gateway.origin) == nil || !r.isConnected(gateway.origin)
+		// In a large overlay the eviction of a dead one is known before the failure of its last link.
+		isReachable := p != nil && p.peer != nil && (!p.isFailed || !r.isListed)
+		return !isReachable && findMember(r.members, gateway.origin) == nil || !r.isConnected(gateway.origin)
 	})
 }
 
