@@ -37,7 +37,8 @@ func (p *Presence) PollCatalog(done func(isCurrent bool)) (timeout time.Duration
 // canPollAlone reports whether this device polls for itself, which takes one round trip instead of two.
 // In a busy mesh the polls of all devices would cost more than their jobs, and the shared pollers run anyway.
 func (p *Presence) canPollAlone() bool {
-	return !p.env.Congestion.IsBusy && p.env.Congestion.ExtraPollerCount == 0
+	isCheap := p.findOwnSite() != nil || p.findCountingSite() == nil && p.getPlan().sampleSize <= p.env.Tuning.MaxPollSize
+	return isCheap && !p.env.Congestion.IsBusy && p.env.Congestion.ExtraPollerCount == 0
 }
 
 // handleCatalogMessage reports whether envelope has a request or a result of PollCatalog.

@@ -38,6 +38,29 @@ type siteMonitor struct {
 	round       *tree.Round
 	markedSites []model.SiteID
 	roundTimer  machine.Timer
+	// suspectedUntil is the time until which this poller counts the sites instead of drawing samples.
+	suspectedUntil time.Duration
+}
+
+// suspectSite reports whether overdue, a sample of asked, has had no reply from a site of which it asked probeSize members.
+func (m *siteMonitor) suspectSite(overdue *poll, asked []*model.Member) bool {
+	if !m.env.Congestion.HasSites {
+		return false
+	}
+	silentCounts := make(map[model.SiteID]int)
+	for _, member := range overdue.awaited {
+		silentCounts[member.GetSiteID()]++
+	}
+	for _, member := range asked {
+		if !slices.Contains(overdue.awaited, member) {
+			delete(silentCounts, member.GetSiteID())
+		}
+	}
+	maps.DeleteFunc(silentCounts, func(_ model.SiteID, count int) bool { return count < probeSize })
+	if len(silentCounts) > 0 {
+		m.suspectedUntil = m.env.Now() + m.env.Tuning.HeartbeatInterval
+	}
+	return len(silentCounts) > 0
 }
 
 func (m *siteMonitor) getSite(id model.SiteID) *remoteSite {
@@ -102,8 +125,11 @@ func (m *siteMonitor) listSilentSites() (ids []model.SiteID, memberCount int) {
 // markSilentSites runs a barrier round, unless it would add no mark or mark more than a third of the members.
 // Under congestion, loss is the more likely cause of the silence.
 func (m *siteMonitor) markSilentSites() {
-	view, own := m.env.View, m.findOwnSite()
+	view, own := m.env.View, m.findCountingSite()
 	ids, memberCount := m.listSilentSites()
+	if own != nil && len(ids) > 0 && 50*memberCount > view.PresentCount {
+		m.suspectedUntil = m.env.Now() + m.env.Tuning.HeartbeatInterval
+	}
 	isNew := slices.ContainsFunc(ids, func(id model.SiteID) bool { return !slices.Contains(m.markedSites, id) })
 	if own == nil || !isNew || m.env.IsCongested() || 3*memberCount > view.PresentCount {
 		return
@@ -122,12 +148,23 @@ func (m *siteMonitor) markSilentSites() {
 			return
 		}
 		round.Stop()
-		message := &wire.SiteMarks{Sites: ids}
-		for _, member := range own.Members {
-			m.env.SendRedundantly(&member.Peer, message)
+		m.sendMarksToOwnSite(ids)
+		for _, site := range view.ListSites() {
+			if site.ID != own.ID && m.findOwnSite() == nil { // Otherwise each site has a poller of its own.
+				first, _ := m.findPollerPair(site.Members)
+				m.env.SendRedundantly(&first.Peer, &wire.SiteMarks{Sites: ids, IsForSite: true})
+			}
 		}
 	})
 	m.env.StartTimer(&m.roundTimer, m.env.Tuning.HeartbeatInterval, m.round.Stop)
+}
+
+func (m *siteMonitor) sendMarksToOwnSite(ids []model.SiteID) {
+	if own, message := m.env.View.FindSiteOfDevice(m.env.Self.Device), (&wire.SiteMarks{Sites: ids}); own != nil {
+		for _, member := range own.Members {
+			m.env.SendRedundantly(&member.Peer, message)
+		}
+	}
 }
 
 func (m *siteMonitor) onViewInstalled() {

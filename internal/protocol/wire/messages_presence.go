@@ -83,6 +83,13 @@ func codeCountAndFlag(c *coder, count *uint16, flag *bool) {
 }
 
 // SiteMarks reports that a barrier of the envelope's epoch has confirmed a device mark on each present member of Sites (B4).
-type SiteMarks struct{ Sites []model.SiteID }
+type SiteMarks struct {
+	Sites []model.SiteID
+	// IsForSite asks the receiver to forward it to the members of its site.
+	IsForSite bool
+}
 
-func (m *SiteMarks) code(c *coder) { codeList(c, &m.Sites, codeUint) }
+func (m *SiteMarks) code(c *coder) {
+	codeList(c, &m.Sites, codeUint)
+	codeBool(c, &m.IsForSite)
+}

@@ -103,6 +103,54 @@ func TestSiteDeathDelaysFewJobs(t *testing.T) {
 	})
 }
 
+func TestSiteDeathDelaysFewJobsWhilePollsAreSamples(t *testing.T) {
+	t.Parallel()
+	const duration, maxTail = 3 * time.Second, 300 * time.Millisecond
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.MaxPolledSites = 2
+		s.formSites(240, 256, duration)
+		sparedSites := []int{s.drawProcess(func(p *process) bool { return p.device.isLeader() }).device.slot.site, s.findBusiestPoller().slot.site}
+		site := s.drawProcess(func(p *process) bool { return !slices.Contains(sparedSites, p.device.slot.site) }).device.slot.site
+		crashTime := s.now
+		s.crashDevices(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.slot.site != site }))
+		s.runFor(duration + clientWait)
+		latencies := s.listLatencies(crashTime, s.now)
+		slices.Sort(latencies)
+		if tail := getQuantile(latencies, 0.9); tail > maxTail {
+			t.Errorf("p90 after the death of a site is %v; expected at most %v", tail, maxTail)
+		}
+	})
+}
+
+func TestPollsOutlastTheLossOfTwoFifths(t *testing.T) {
+	t.Parallel()
+	const duration, maxMedian = 2 * time.Second, 180 * time.Millisecond
+	for _, hasSites := range []bool{false, true} {
+		requireNoFailure(t, func(s *simulation) {
+			s.tuning.ShardCount, s.tuning.MaxPolledSites, s.tuning.MaxPollSize = 32, 2, 64
+			if hasSites {
+				s.useBackhauls()
+			}
+			s.formMesh(200)
+			devices := s.listDevices()
+			shuffleSlice(s.random, devices)
+			s.crashDevices(devices[:80])
+			s.runFor(3 * settlingTime)
+			s.startLoad(loadProfile{rate: 200, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, settlingTime+duration)
+			s.runFor(settlingTime)
+			if countSentMessages[*wire.PresenceResult](s, duration) == 0 {
+				t.Errorf("with hasSites=%v, no poll succeeds without 80 of 200 members", hasSites)
+			}
+			s.runFor(clientWait)
+			latencies := s.listLatencies(s.now-duration-clientWait, s.now)
+			slices.Sort(latencies)
+			if median := getQuantile(latencies, 0.5); median > maxMedian {
+				t.Errorf("with hasSites=%v, the median without 80 of 200 members is %v; expected at most %v", hasSites, median, maxMedian)
+			}
+		})
+	}
+}
+
 func TestCatchUpsAfterASiteDeathArePacedAndFinish(t *testing.T) {
 	t.Parallel()
 	const historyTime, period, maxBitsPerSecond = 20 * time.Second, 250 * time.Millisecond, 5e6
