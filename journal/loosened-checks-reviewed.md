@@ -7,7 +7,7 @@ Found by an audit of the tests that changed between 53b4c6b and 43c938f. The rea
 | The evening test needs 7 of 9 devices, not 6 (5b472ad). | Confirmed | The old number rested on a count that let a minority commit ([majority.md](majority.md)). The six are 4 restarted disks of a view of 7: a bare majority, without the last deciders, which P4 excepts. The test checks that `status` names the remedy. The guarantees wrongly said "up to 70%", and now give the numbers of small meshes. |
 | Three tests of the removal budget were deleted (5b472ad). | Confirmed | They asserted a mechanism that is gone, and that stopped connected majorities. New devices count toward a majority. `TestOnlyOneSideCommitsAfterAFastTurnover` has the scenario of one, and requires a single history. |
 | The exemption `deciders-stopped` (a4191c7) | Confirmed | It is P4's morning without the last deciders, and is counted. |
-| The exemption `deciders-cut-off` was called unavoidable (a4191c7, 4366079). | **Not confirmed** | Those devices run, and the share depends on `MinViewShare`. Both other settings were tried and are worse ([majority.md](majority.md)), but nothing proves that no design does better. It is an open bug again, with `TestKnownBugMajorityThatHasMovedGraduallyCommitsNothing`. The exemption stays, and is counted. |
+| The exemption `deciders-cut-off` was called unavoidable (a4191c7, 4366079). | **Not confirmed** | Those devices run, and the share depends on `MinViewShare`. Both other settings were tried and are worse ([majority.md](majority.md)), but nothing proves that no design does better. It became an open bug again, until [a proof](gradual-move.md) was found. The exemption stays, and is counted. |
 | `forked-ballot` and the three `withdrawn-` exemptions (241c16b, f6b7f9c, a384ba8) | Confirmed | V7 puts such a `Done` directly below the ballot of the `Saved`, with no ballot between, so it overrides the same versions. The old check compared ballots alone. The exemption needs that exact ballot from before a recorded fork, and spec and payload are checked. The other three count what was waived silently. |
 | The winner's writes are also sampled at the healing (8cd748a). | Confirmed | C7 clears the flags that the check read, so it took a working side for idle. The loser is sampled at the same time. |
 | Without a worker, a merged saved job need only be on a majority (8cd748a). | Confirmed | P4 presupposes a worker. P1 is still checked, and the case is counted. |

@@ -35,6 +35,9 @@
 //     architectures, time limits that only some devices reach, and one device with wrong results.
 //   - Process: Its own clock. Its faults: Crash, pause with or without the clock, up to 20% rate skew,
 //     graceful leave, total power loss, join storms.
+//   - Attached devices: The production state machines of package proxy, and workers that their proxy
+//     leases jobs for. Its faults: The proxy crashes, restarts, pauses or is cut off, with or without the
+//     device; the device crashes or pauses.
 //   - Operator: The commands' calls into the core. Its faults: Paused workers, revocation, permanent
 //     leave, resize, mild and severe recovery.
 //
@@ -125,6 +128,7 @@
 //   - sites: Four sites; counts the executions at the submitter's site.
 //   - discovery-storm: Half of the devices join while rivals submit the same IDs through old and new
 //     ones.
+//   - join-storm: The same under the headline load, without rivals; prints the phases of the slowest jobs.
 //   - stalled-worker: The node, the executor or both pause, and wake before, during or after the
 //     takeover.
 //   - retry-storm: 0.5, 1, 5 and 0.5 times the workers' capacity; a refused client retries at once, up
@@ -148,6 +152,12 @@
 //   - camps, routed-camps, chain: The headline load on such topologies; then the busiest relay dies, and a
 //     site gets a new public address. Prints the bytes through third sites, and fails on a healthy eviction.
 //   - site-cut: One site is cut off, then three; prints blocked shards and latency.
+//   - cut: 40% of the devices are cut off under the headline load; prints the latency of the others.
+//   - scale: What a device, the leader and a backhaul carry in an ordinary hour.
+//   - region, routed-region: 100 labelled sites of 5 to 1,000 devices, 80% of them attached, with uplinks of 0.5
+//     to 50 Mbit/s in proportion to their size. A tenth are behind satellites. Both run a day, a burst, a night
+//     and a morning. The first adds NAT and a cold start.
+//   - region-faults: In the routed region the leader, a poller and a large site die, and 40% are cut off.
 //   - history-repair: Prints the repair traffic of a full history.
 //   - churn: Field churn with only new devices; fails if a shard stays blocked; rereads the oldest
 //     5,000 outcomes.

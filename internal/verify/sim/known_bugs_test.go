@@ -75,7 +75,7 @@ func TestSavedJobCommitsWithoutTheLastDeciders(t *testing.T) {
 }
 
 // Nine of 15 running devices move to another site one at a time. The six that stay are a majority of the last view.
-func TestKnownBugMajorityThatHasMovedGraduallyCommitsNothing(t *testing.T) {
+func TestMajorityThatHasMovedGraduallyCommits(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		const deviceCount, movedCount = 15, 9
