@@ -88,9 +88,9 @@ func (r *Router) needsUplink(id NodeID, reply *probe) bool {
 	case reply.isWaiting || isLeaf && r.findEntry(id) == nil:
 		return r.role.isAdvertised() && !r.hasWorkingLink() // The link would make the peer advertise itself.
 	case !isLeaf && r.table.find(id) == nil:
-		// It advertises itself in another part of the overlay. If this part is large and reaches its site, its
+		// It advertises itself in another part of the overlay. If this part is large and has gateways for either site, its
 		// advertisement is more likely on the way, and otherwise the other part adds the link.
-		return counts.total < maxUplinkCount-gatewayCount && (!r.isOverlayLarge() || !r.isConnected(id))
+		return counts.total < maxUplinkCount-gatewayCount && (!r.isOverlayLarge() || !r.isAttached && !r.isConnected(id))
 	}
 	return r.isUplinkUseful(id, counts) && (!isLeaf || len(r.links) == 0 || !r.isConnected(id))
 }
