@@ -56,9 +56,9 @@ func (r *Router) sendNotice(p *path, now time.Duration) {
 			}
 		}
 	}
-	// Each probe uses every second helper, because most checks concern a dead device.
+	// Each probe uses every second helper, because most checks concern a dead device. A dormant router asks each helper once.
 	for index, helper := range p.helpers {
-		if len(p.helpers) == 1 || (index+p.sentCount)%2 == 1 {
+		if len(p.helpers) == 1 || (index+p.sentCount)%2 == 1 && (r.isActive || p.sentCount <= 2) {
 			r.forwardNotice(r.findPeer(helper, now), notice{Header: r.MakeHeader(p.id)})
 		}
 	}
