@@ -100,8 +100,9 @@ func (m *siteMonitor) probeMissingSites(overdue *poll) {
 		}
 		// No view prevents a reply to the highest epoch.
 		probe := &wire.PresencePoll{ID: m.env.AllocateID(), Epoch: math.MaxUint64}
-		for range probeSize {
-			m.env.Send(&site.Members[m.env.Random.IntN(len(site.Members))].Peer, probe)
+		asked := m.drawMembers(slices.Clone(site.Members), min(probeSize, len(site.Members)))
+		for index := range probeSize {
+			m.env.Send(&asked[index%len(asked)].Peer, probe)
 		}
 		interval := m.env.Tuning.HeartbeatInterval
 		remote.probedAt, remote.nextProbeAt = now, max(remote.nextProbeAt+interval, now)
