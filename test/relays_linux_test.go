@@ -259,13 +259,19 @@ func TestCampsFindTheirNewPublicAddressesAfterARestart(t *testing.T) {
 			return bytes.Contains(content, fmt.Appendf(nil, "192.0.2.21%d:7420", index))
 		})
 	}
-	for _, d := range devices {
-		killProcess(d.process)
+	// The second time, two addresses change while all devices are off, and no flag names the third.
+	for _, changedCamps := range [][]*camp{nil, camps[:2]} {
+		for _, d := range devices {
+			killProcess(d.process)
+		}
+		for index, c := range changedCamps {
+			c.restartRouter(fmt.Sprint("192.0.2.22", index))
+		}
+		for index, d := range devices {
+			d.startNode(executable, getFlags(index), nil)
+		}
+		waitForMesh(t, fmt.Sprintf("a restart of all with %d unknown addresses", len(changedCamps)), devices)
 	}
-	for index, d := range devices {
-		d.startNode(executable, getFlags(index), nil)
-	}
-	waitForMesh(t, "a restart of all", devices)
 }
 
 func TestBenchRunsOnCampsOfEveryKind(t *testing.T) {
