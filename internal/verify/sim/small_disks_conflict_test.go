@@ -66,17 +66,6 @@ func TestMergeOntoSmallDisksHidesNoConfirmedJob(t *testing.T) {
 	})
 }
 
-func (s *simulation) requireCompleteListing(reader *process, prefix string) {
-	s.callCore(reader, func(done func()) {
-		reader.core.ListPage(model.ListFilter{Prefix: prefix}, model.JobKey{}, 1<<30, func(page model.ListPage) {
-			if page.Cause != model.CauseNone || len(page.Failures) > 0 {
-				s.fail("no-progress", "the listing of prefix %q has cause %d and failures %v; expected none", prefix, page.Cause, page.Failures)
-			}
-			done()
-		})
-	})
-}
-
 // About 34 of the 120 jobs have a group of small disks alone, and those disks have space for 20 copies in all.
 // The large disks join last, so they have never been in those groups and hold none of their records.
 func TestSupersededOutputOfALateHolderIsSaved(t *testing.T) {

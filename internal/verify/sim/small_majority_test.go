@@ -42,15 +42,23 @@ func (s *simulation) restartAllDevices() {
 	s.runFor(time.Minute)
 }
 
-func (s *simulation) requireListedJobCount(reader *process, expectedCount int) {
+func (s *simulation) requireCompleteListing(reader *process, prefix string) (jobCount int) {
 	s.callCore(reader, func(done func()) {
-		reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
-			if page.Cause != model.CauseNone || len(page.Failures) > 0 || len(page.Jobs) != expectedCount {
-				s.fail("no-progress", "the listing has cause %d, %d failures and %d jobs; expected %d jobs", page.Cause, len(page.Failures), len(page.Jobs), expectedCount)
+		reader.core.ListPage(model.ListFilter{Prefix: prefix}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+			if page.Cause != model.CauseNone || len(page.Failures) > 0 {
+				s.fail("no-progress", "the listing of prefix %q has cause %d and failures %v; expected none", prefix, page.Cause, page.Failures)
 			}
+			jobCount = len(page.Jobs)
 			done()
 		})
 	})
+	return jobCount
+}
+
+func (s *simulation) requireListedJobCount(reader *process, expectedCount int) {
+	if jobCount := s.requireCompleteListing(reader, ""); jobCount != expectedCount {
+		s.fail("no-progress", "the listing has %d jobs; expected %d", jobCount, expectedCount)
+	}
 }
 
 func (s *simulation) requireCommittedReads(reader *process) {
