@@ -680,7 +680,7 @@ class Status(TypedDict):
     resend_job_ids: list[str]
     """The first 100 jobs that this device held and that the mesh has given another outcome after a fork or a recovery."""
     role: NotRequired[Literal["member", "attached"]]
-    """An attached device has no shard, worker or vote. It reports the mesh as its proxy sees it."""
+    """An attached device has no shard or vote. It reports the mesh as its proxy sees it."""
     running_jobs: int
     spot_checks: int
     """Runs by which this process has checked other workers."""
