@@ -27,6 +27,6 @@ In `BenchmarkListing`, five devices list 10,000 jobs in 0.69 instead of 3.8 simu
 
 ## After an upgrade
 
-Summaries were stored only after a sum had needed them. One member now stores them when it starts and each hour, just after midnight included.
+Summaries were stored only after a sum had needed them. One member now stores them when it starts and each hour, just after midnight included. It also leaves a hint with their days, because a node's first sum otherwise lists twice, which took 2.3 s on 24 nodes.
 
 With 15,000 sheets of `83571f4` on seven nodes and field links, a sum in the first 15 s after the upgrade takes 4 to 6 s; that release took 14 s for its own first sum without link delay. From then on a node's first sum takes 1.5 s, and the next ones 0.9 s. The first figure cannot reach 2 s in a larger mesh, because the conversion must receive 30,000 records once, about 14 MB.
