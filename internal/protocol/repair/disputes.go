@@ -119,8 +119,13 @@ func (r *Repair) checkDisputes() {
 	if !r.isKeepingSuperseded {
 		r.keepSuperseded(superseded)
 	}
-	r.env.LocalMergeStage = r.findMergeStage()
 	r.updateUnmergedReport(records, r.nextDispute == model.JobKey{})
+	r.env.LocalMergeStage = r.findMergeStage()
+	// Saved jobs wait longest for their takeovers. A report that names them all pauses only their shards.
+	isReported := from == model.JobKey{} && r.nextDispute == model.JobKey{} && r.env.Now() >= r.env.UnmergedReport.DueAt
+	if r.env.LocalMergeStage == machine.MergingSavedJobs && isReported {
+		r.env.LocalMergeStage = machine.MergeFinished
+	}
 	if len(records) > 0 || from != (model.JobKey{}) || r.env.LocalMergeStage != machine.MergeFinished {
 		r.scheduleDisputeCheck()
 	}

@@ -45,3 +45,28 @@ func TestListingIsCompleteWhileMergedJobsWaitForAWorker(t *testing.T) {
 		})
 	})
 }
+
+func TestSavedJobsOfTheLoserPauseOnlyTheirShards(t *testing.T) {
+	t.Parallel()
+	const maxPause = 20 * time.Second
+	runOnSeeds(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		s.runFor(30 * time.Second)
+		for _, d := range removeDevices(s.listDevices(), others...) {
+			s.pauseWorkers(d, time.Hour)
+		}
+		saved := s.submitJobsToSecondHistory(s.listDevices()[0], 1, 8, 0, history.StatusSaved)[0]
+		s.meetSecondHistory(others[0])
+		s.runFor(maxPause)
+		job := s.createJob()
+		for job.key.GetShard() == saved.key.GetShard() {
+			job = s.createJob()
+		}
+		if answer := s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.State != model.StateCommitted {
+			s.fail("no-progress", "a new job of another shard has cause %d, %v after the meeting; expected a commit", answer.Cause, maxPause)
+		}
+		if state := s.requestAnswer(others[0].process, saved, nil, 0).State; state == model.StateNotFound {
+			s.fail("fork-lost-job", "the saved job %s reads as not found", saved.id)
+		}
+	})
+}
