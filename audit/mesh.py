@@ -37,6 +37,7 @@ class Node:
     pause_count: int = 0
     is_stable: bool = False
     is_attached: bool = False
+    disk_budget_mib: int = 0
 
     def list_device_flags(self, topology: Topology) -> list[str]:
         """Make the devices unequal: a tenth have no worker, and another tenth a slow uplink."""
@@ -46,7 +47,8 @@ class Node:
         labels = [f"--site=camp-{self.site_index}"] if topology.has_labels else []
         stability = [f"--stable-after={STABLE_AFTER}"] if self.is_stable else []
         role = ["--role=attached"] if self.is_attached else []
-        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels, *stability, *role]
+        budget = [f"--disk-budget={self.disk_budget_mib}"] if self.disk_budget_mib else []
+        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels, *stability, *role, *budget]
 
     @property
     def endpoint(self) -> str:

@@ -1,4 +1,4 @@
-"""Large outputs that are lost on every holder, or that compete for one ID."""
+"""Large outputs that are lost on every holder, compete for one ID, or find no space."""
 
 import asyncio
 import contextlib
@@ -14,6 +14,11 @@ from .recorder import RETRY_DELAY_S
 LOST_OUTPUT_SIZES = (40_000, 70_000, 300_000, 1_000_000, 2_000_000)
 RIVAL_COUNT = 3
 HOT_CLIENT_COUNT = 20
+DISK_BUDGET_MIB = 64
+# The budget counts this file, and no release deletes it.
+FILLER_PATH, FILLER_SIZE = "replica/store/filler", 56 << 20
+# A device begins to hand its shards over after 30 s.
+FULL_DISK_DURATION_S = 50
 
 
 class OutputFaultInjector(DeviceFaultInjector):
@@ -62,3 +67,27 @@ class OutputFaultInjector(DeviceFaultInjector):
                     self.recorder.start_client(self.recorder.read_job(job_id, 3, operation="output" if index % 5 == 0 else "get"))
                     await asyncio.sleep(0.05)
                 await self.cycle_node(first_node, "kill", 2)
+
+    async def set_disk_full(self, node: Node, is_full: bool) -> None:
+        await self.mesh.stop_node(node)
+        path = node.data_directory / FILLER_PATH
+        if is_full:
+            path.write_bytes(bytes(FILLER_SIZE))
+        else:
+            path.unlink()
+        node.disk_budget_mib = DISK_BUDGET_MIB if is_full else 0
+        await self.mesh.start_node(node)
+
+    async def fill_disks(self) -> None:
+        """Leave 40% of the nodes without space, erase another while they hand their shards over, and give the space back."""
+        async with self.isolate_fault("full-disks"):
+            nodes = self.choose_nodes(0.4)
+            async with self.reserve_nodes("full-disks", nodes):
+                for node in nodes:
+                    await self.set_disk_full(node, True)
+                await self.send_jobs_through(self.mesh.nodes, FULL_DISK_DURATION_S)
+                await self.cycle_node(self.choose_nodes(0)[0], "empty-disk", 0)
+                await self.wait_until_majority_commits(self.list_other_nodes(nodes))
+                await self.send_jobs_through(self.mesh.nodes, PAUSE_DURATION_S)
+                for node in nodes:
+                    await self.set_disk_full(node, False)

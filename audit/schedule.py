@@ -56,6 +56,7 @@ OTHER_INJECTIONS: dict[str, Injection] = {
     "turnover": lambda injector: injector.cycle_in_batches(injector.choose_nodes(0.5), "empty-disk"),
     "old-disks": lambda injector: injector.restore_old_disks(),
     "hot-ids": lambda injector: injector.race_large_outputs(),
+    "full-disks": lambda injector: injector.fill_disks(),
 }
 NAT_INJECTIONS: dict[str, Injection] = {
     "kill-relay": lambda injector: injector.kill_relay(),
