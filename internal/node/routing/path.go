@@ -136,7 +136,10 @@ func (r *Router) needsFirstProbe(p *path, now time.Duration) bool {
 		return true
 	}
 	if r.isActive {
-		return (!r.isConnected(p.id) && (r.role != roleWaiting || !r.hasWorkingLink()) || r.isPossibleNeighbor(p)) && r.takeCheckToken(now)
+		// A new process may be dormant, and in another camp than its entry says. Replies through that camp would not reach it.
+		entry := r.findEntry(p.id)
+		isNewProcess := entry != nil && entry.Incarnation != p.peer.Incarnation && r.isLeftToGateways(p)
+		return (isNewProcess || !r.isConnected(p.id) && (r.role != roleWaiting || !r.hasWorkingLink()) || r.isPossibleNeighbor(p)) && r.takeCheckToken(now)
 	}
 	member := findMember(r.members, p.id)
 	if member == nil || member.Address == p.peer.Address {

@@ -128,6 +128,35 @@ func TestFirstHopHasItsAdvertisedCost(t *testing.T) {
 	}
 }
 
+func TestClientOfAHotspotKeepsItsOutermostAddress(t *testing.T) {
+	router, _, _ := startRouter()
+	inner, outer := netip.MustParseAddrPort("192.168.1.10:50000"), netip.MustParseAddrPort("198.51.100.1:50000")
+	for index, observed := range []netip.AddrPort{inner, outer, inner} {
+		router.recordObservedAddress(observed, netip.Addr{}, startTime+time.Duration(index)*time.Minute)
+	}
+	if router.publicAddress != outer {
+		t.Errorf("publicAddress is %v; expected %v", router.publicAddress, outer)
+	}
+}
+
+// Member 3 has restarted in another camp with the token of member 2, its gateway. Replies would go through that one.
+func TestRestartedMemberOfAClosedSiteIsProbedDirectly(t *testing.T) {
+	router, _, members := startRouter()
+	members[1].Site, members[2].Site = 7, 7
+	router.activate(startTime)
+	router.role = roleGateway
+	gateway := router.getPath(GetNodeID(members[1].Device), startTime)
+	router.addLink(gateway, false, startTime)
+	subject := &advertisement{origin: gateway.id, site: members[1].GetSiteID(), role: roleGateway, isClosed: true, uplinks: []edge{{router.id, 1}}}
+	router.storeAdvertisement(update{subject, startTime + time.Minute}, 1, startTime)
+	restarted := members[2].Peer
+	restarted.Incarnation++
+	router.RecordData(&restarted, startTime)
+	if router.paths[GetNodeID(restarted.Device)].nextProbeAt == 0 {
+		t.Error("no probe is due; expected one, which activates the router of the restarted member")
+	}
+}
+
 // encodeNotice returns one from member 3 to member 1.
 func encodeNotice(step noticeStep, number uint8) []byte {
 	return append(Header{Source: 3 << 56, Destination: 1 << 56}.Append([]byte{kindNotice}), byte(step), number)

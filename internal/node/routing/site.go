@@ -78,6 +78,8 @@ func (r *Router) recordObservedAddress(observed netip.AddrPort, local netip.Addr
 		// A mesh in which every device has a forwarded port needs no overlay.
 	case ip == r.publicAddress.Addr():
 		// A NAT may give each peer another port. The first one serves as well as any.
+	case r.publicAddress.IsValid() && ip.IsPrivate() && !r.publicAddress.Addr().IsPrivate():
+		// The camp sees a hotspot's client at the hotspot's address, which is of no use to other sites.
 	case r.publicAddress.IsValid() && now < r.publisher.publishedAt+minAddressLifetime:
 		// Behind two NATs, peers disagree.
 	default:
