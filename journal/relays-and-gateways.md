@@ -64,6 +64,8 @@ With 500 devices in 100 sites, third sites carry 0.3% and the fullest NAT has 90
 - **Overload looked like a broken path.** Three notices without a probe closed a device, and one closed device activates the whole mesh. But a full socket drops probes while their notices wait at a helper, and after an eviction no probe can be opened until the next handshake. Closing now needs three challenges in a row, each answered in time and without a retransmission. Once active, 350 starved nodes had sent 100 to 190 routing datagrams a second each, for good, so a router also has a budget. One for all its messages starved hole punching and evicted devices in a chain, so a prompt reply now refunds its probe. Fruitless searches for shortcuts then used it up on isolated clients (seed 51161), so they get only a third of it.
 - **Leaves kept the direct path to their contact** for ever, because its traffic kept proving it: 142 mappings for 40 devices.
 
+[The start of a mesh](starting-behind-nat.md) and [the tail behind NAT](loss-on-local-hops.md) were changed later.
+
 ## Open
 
 - The simulator gives a relayed blob no time on the relay's link.
