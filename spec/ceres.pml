@@ -1,6 +1,6 @@
 /*
  * One job in one shard: the job register (J1-J4, J7), the barrier with seal and marks (B1, V3) and
- * catch-up (C1-C3) across view changes, with faster paths 1 and 2. docs/protocol.md states the
+ * catch-up (C1-C3) across view changes, with faster paths 1 and 2. docs/protocol/ states the
  * rules; README.md in this directory states the abstractions and the bounds.
  *
  * Each step is one device handling one request. Any enabled step may be taken next or never, which

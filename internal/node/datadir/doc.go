@@ -21,5 +21,5 @@
 //   - A Btrfs snapshot: Its subvolume, in store format 3.
 //   - Copied files of 0.1.0, which has no stamp: Birth times that differ from the modification times,
 //     on Linux and Windows. The copy must keep the latter, as cp -a, rsync -a and tar do.
-//   - Any other snapshot, or an image of the disk: Nothing; see docs/guarantees.md.
+//   - Any other snapshot, or an image of the disk: Nothing; see docs/failures.md.
 package datadir

@@ -2,16 +2,16 @@
 // socket or disk: the real node and the simulator both drive it, from one goroutine, through
 // machine.Host and machine.Storage. It decides nothing itself.
 //
-// # Where the rules of docs/protocol.md are
+// # Where the rules of docs/protocol/ are
 //
-//	V1 to V7          membership
+//	V1 to V8          membership; fork has V7
 //	J1 to J7          register; listing applies J7 to all shards
 //	B1, B2            barrier and tree; membership answers the rounds
 //	B3                presence
 //	B4, B5            membership issues and stores the marks; register uses them
 //	C1 to C9          repair; coverage decides C3, and restore fetches the blobs of C6
 //	N1 to N3          catalog; model has its merge
-//	O1 to O7          scheduler
+//	O1 to O8          scheduler
 //
 // # Normal path
 //

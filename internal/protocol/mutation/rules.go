@@ -16,7 +16,7 @@ func defineRule(name string) Rule {
 	return Rule(name)
 }
 
-// The rules. Each name starts with its label in docs/protocol.md.
+// The rules. Each name starts with its label in docs/protocol.
 var (
 	ViewVoteIsDurable      = defineRule("V1-vote-is-durable")
 	HeartbeatNeedsPromises = defineRule("V1-heartbeat-needs-promises")

@@ -1,7 +1,7 @@
 // Package scheduler takes clients' requests, admits jobs, chooses where they run, and recovers those
 // that nobody drives. It reports only what package register has proven. Its own safety rules are J6
 // (an outcome belongs to one spec), O2 and O3 (which failures are outcomes), O5 (which workers are faulty)
-// and O6 (verification). docs/protocol.md defines the rules, and docs/guarantees.md the promises such as P4.
+// and O6 (verification). docs/protocol/ defines the rules, and docs/guarantees.md the promises such as P4.
 //
 // For each job ID a device has at most one waiterSet, which holds the waiting clients, and at
 // most one task, which drives the job to its commit.
