@@ -29,4 +29,4 @@ None is missed. That is 1.35 times the quiet figure. The first view of a storm s
 
 ## The cold start
 
-A view grew by at most a quarter, to bound the repair that it causes. A mesh without a confirmed job has nothing to repair, so from 64 members it now grows by three quarters. Without that threshold, the start of camps behind NATs exceeded its budget of messages and mappings.
+A view grew by at most a quarter, to bound the repair that it causes. A mesh without a confirmed job has nothing to repair, so from 64 members it now grows by three quarters. Without that threshold, the start of camps behind NATs exceeded its budget of messages and mappings. In the simulator 1,000 devices are ready after 17 s instead of 23, or 12 without the threshold.
