@@ -78,3 +78,21 @@ func TestWorkerThatSeemsTooBusyIsAskedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondRunOfAFailedJobAvoidsAWeakWorker(t *testing.T) {
+	s, _ := makeScheduler(model.Member{Workers: 1, Speed: minFastSpeed})
+	job := &model.Job{}
+	if !s.canRunJob(job, nil, 0) {
+		t.Fatal("a weak worker refuses a job that has not failed")
+	}
+	s.executor.failures.recordWitness(model.HashJobID(job.ID), &wire.Witness{Device: s.env.View.Members[1].Device})
+	if s.canRunJob(job, nil, 0) {
+		t.Error("a weak worker takes the second run, although faster ones could")
+	}
+	for _, member := range s.env.View.Members {
+		member.Speed = minFastSpeed
+	}
+	if !s.canRunJob(job, nil, 0) {
+		t.Error("a weak worker refuses the second run, although all are weak")
+	}
+}

@@ -101,24 +101,27 @@ func (t *task) checkVerification() bool {
 
 // lacksSecondWorker reports whether job needs two workers, and fewer of at least minSpeed run jobs.
 func (w *workerTable) lacksSecondWorker(job *model.Job, minSpeed uint32) bool {
-	if !job.Spec.Parameters.NeedsVerification() {
-		return false
-	}
+	return job.Spec.Parameters.NeedsVerification() && !w.hasTwoWorkers(minSpeed)
+}
+
+func (w *workerTable) hasTwoWorkers(minSpeed uint32) bool {
 	workerCount := 0
 	for _, member := range w.env.View.Members {
 		if w.isEligible(member, rerunTarget{minSpeed: minSpeed}) {
 			workerCount++
 		}
 		if workerCount == 2 {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
-// isTooWeakFor reports whether job must be left to faster workers, because a run on member would leave no time for the second (P4).
+// isTooWeakFor reports whether job must be left to faster workers, because it needs two runs, for a verification or
+// after an unconfirmed failure, and one on member would leave no time for the other (P4).
 func (w *workerTable) isTooWeakFor(member *model.Member, job *model.Job) bool {
-	return member.Speed < minVerifierSpeed && job.Spec.Parameters.NeedsVerification() && !w.lacksSecondWorker(job, minVerifierSpeed)
+	return member.Speed < minVerifierSpeed && (job.Spec.Parameters.NeedsVerification() || w.executor.failures.getFailure(job).witness != nil) &&
+		w.hasTwoWorkers(minVerifierSpeed)
 }
 
 // refuseUnverifiableJob ends the attempt at a new job that could not commit, and reports whether it did.
