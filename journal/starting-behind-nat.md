@@ -37,4 +37,6 @@ Hiding devices exposed four assumptions that their advertisements had covered. T
 - A leaf passes no advertisement on to its gateways, and did not send the skipped ones when it became a router.
 - Nothing activated dormant devices that only a leaf reaches. A device that forwards their notice now probes them.
 
-The first run of 200 real processes in mixed camps found two more faults. A hotspot's client took the camp's view of its address and the public one in turn, and flooded an advertisement every 2 s. And three dials to dead addresses took all the slots for WebSockets, for 5 s each.
+The first run of 200 real processes in mixed camps found three more faults. A hotspot's client took the camp's view of its address and the public one in turn, and flooded an advertisement every 2 s. And three dials to dead addresses took all the slots for WebSockets, for 5 s each.
+
+The leader also took a joiner for the replacement of any member with its address, and admitted it only after an eviction's timeout. Camps share private addresses, which the simulator's do not, so 200 devices needed up to 70 s to start, against 17 s on a routed network. The site is now compared too.

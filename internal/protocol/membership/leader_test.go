@@ -121,6 +121,23 @@ func TestV6LateRequestOfAReplacedDeviceDoesNotRaiseTheFieldSize(t *testing.T) {
 	}
 }
 
+func TestJoinerWithTheAddressOfAMemberInAnotherSiteWaitsForNoEviction(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	joiner := &model.Member{Peer: model.Peer{Device: model.DeviceID{0xff, 0xff}, Incarnation: 1, Address: s.GetPeer(4).Address}, Site: 7}
+	round := s.awaitRound()
+	startTime := s.Now()
+	for !s.Env.View.ListsProcess(&joiner.Peer) && s.Now()-startTime < s.Env.Tuning.EvictionTimeout {
+		s.Deliver(&joiner.Peer, wire.Envelope{Epoch: s.Env.View.Epoch, BranchHash: s.Env.View.GetBranchHash(), Message: &wire.Join{Member: joiner}})
+		round = s.grantRound(round, wire.Findings{}, 1, 2, 3, 4)
+		if round == nil && !s.Env.View.ListsProcess(&joiner.Peer) {
+			round = s.awaitRound()
+		}
+	}
+	if elapsed := s.Now() - startTime; elapsed >= s.Env.Tuning.EvictionTimeout {
+		t.Errorf("the joiner has waited for %v; expected less than %v", elapsed, s.Env.Tuning.EvictionTimeout)
+	}
+}
+
 func TestCongestionLimitsTheAdmissionsOfAView(t *testing.T) {
 	const joinerCount = 2 * maxCongestedAdmissions
 	for rateLimit, expectedCount := range map[uint32]int{0: joinerCount, 1000: maxCongestedAdmissions} {
