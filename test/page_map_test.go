@@ -201,6 +201,13 @@ func TestMapErrorsNameTheFieldsOfTheForm(t *testing.T) {
 	}
 	requireEqual(t, len(u.listClosures()), 0)
 
+	// A real click ends the typing, and must not move the button.
+	page.runScript(`document.querySelector("#selection-position").value = ""`)
+	page.runActions(chromedp.SendKeys("#selection-position", "-19.605, 34.75"), chromedp.Click("#selection-actions .primary"))
+	page.waitForText("#own-reports", "Ridge Road: Saved.")
+
+	page.pressButton("Flooded here")
+	page.waitForText("#selection-notice", "only within")
 	page.runActions(chromedp.SetValue("#selection-position", "-19.605, 34.744"))
 	page.pressButton("Route here")
 	page.runActions(chromedp.SetValue("#start", "34.74, -19.61"))

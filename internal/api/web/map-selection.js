@@ -44,7 +44,7 @@ function checkForm() {
 /** @param {boolean} isOpen @returns {void} */
 function showForm(isOpen) {
   [getElement("map-selection").hidden, getElement("map-actions").hidden] = [!isOpen, isOpen];
-  if (isOpen) getElement("selection-actions").scrollIntoView({ block: "nearest" });
+  if (isOpen) getElement(getElement("selection-notice").hidden ? "selection-actions" : "selection-notice").scrollIntoView({ block: "nearest" });
   else map.setSelection(undefined);
 }
 
@@ -60,9 +60,9 @@ export function selectPosition(position, { radius = 0, note = "", image } = {}) 
 
 /** @param {string} reason @returns {void} */
 function askForPosition(reason) {
-  selectPosition(undefined);
   showText("selection-title", "Where is it?");
   showText("selection-notice", `${reason}. Tap the road on the map, or type its position.`);
+  selectPosition(undefined);
 }
 
 /** @param {HTMLElement} button @returns {Promise<void>} */
@@ -111,5 +111,6 @@ export function initializeSelection(mapCanvas) {
     createButton("Route here", routeToSelection),
     createButton("Cancel", () => showForm(false)),
   );
-  getElement("map-selection").addEventListener("change", checkForm);
+  // A text field's "change" comes between the press and the release of a button, which a new notice would move.
+  getElement("map-selection").addEventListener("input", checkForm);
 }
