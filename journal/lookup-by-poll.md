@@ -31,6 +31,17 @@ Simulated, 64 devices on field links, 20 lookups a second and a publication ever
 
 With sites, each site's count waits up to 50 ms for its next shared local poll. The tail is the lookups that meet a publication, and take the barrier after their poll.
 
+On real nodes and an idle machine, the medians in ms of three alternating runs of `scripts/time-routes.py`. The changes are this one, one lookup for a whole route, compiled roads after a plain `publish`, and a command that does not decompress its module:
+
+| Request | 9 nodes, before | after | 24 nodes, before | after |
+| --- | --- | --- | --- | --- |
+| Lookup | 57 | 57 | 170 | 59 |
+| Route on 10,000 km, by the API | 299–333 | 273–303 | 465–474 | 275–287 |
+| The same by the command | 354–392 | 293–316 | 508–536 | 298–315 |
+| Route on 1,500 km of published text, by the API | 772–779 | 201–211 | 904–936 | 207–215 |
+
+The poll by itself gains 111 ms at 24 nodes, the compiled roads about 570, and the command about 30.
+
 ## What went wrong
 
 - The flag was first one more byte in every reply. That shifted the timing of an unrelated simulated test past its limit, which three of ten seeds exceed without any change. A reply with the flag is now a message type of its own, so jobs send the bytes that they did.
