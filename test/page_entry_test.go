@@ -280,3 +280,26 @@ func TestSumAsksAboutAnItemThatQualifiesAnotherSheets(t *testing.T) {
 	page.pressButton("It can be used")
 	page.waitForText("#sum-state", "is complete")
 }
+
+// A browser reports the second tap of a slow double tap as a single click, and by then a question may have replaced the form.
+func TestWebPageIgnoresASlowSecondTapOnATypedDelivery(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	page.typeEntry("delivery", "Clinic", [3]string{"Rice", "500", "kg"})
+	page.addCard(chromedp.Click("#entry-submit"))
+	page.waitForState("Counted for")
+	page.typeEntry("delivery", "Clinic", [3]string{"Rice", "300", "kg"})
+	page.tapTwice("#entry-submit", func() {
+		page.waitForState("there already is a delivery")
+		page.runScript(`{
+			const fetchOriginal = fetch;
+			window.decisionCount = 0;
+			window.fetch = (url, options) => (window.decisionCount += options?.method === "PUT", fetchOriginal(url, options));
+		}`)
+	})
+	page.pressButton("It adds to that one")
+	page.waitForState("Counted for")
+	page.waitForCondition(`decisionCount === 1`)
+	requireItemTotals(t, u, "Rice 800")
+}

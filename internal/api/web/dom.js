@@ -58,6 +58,8 @@ export function ignoreSecondTaps() {
       event.preventDefault();
       event.stopPropagation();
     }
+    // The second tap of a slow double tap also has detail 1, so createButton compares its time and position.
+    if (isAfterSubmit) lastTap = event;
   }, true);
 }
 
