@@ -122,6 +122,7 @@ func describeResult(result *count.Result, sheet Sheet, answers *Answers) client.
 			}
 		}
 	}
+	describeDisputedRepairs(&described, answers, file)
 	slices.Sort(described.Seen)
 	described.Seen = slices.Compact(described.Seen)
 	if _, isWhole := formatArguments(result, sheet); !isWhole {
@@ -129,6 +130,21 @@ func describeResult(result *count.Result, sheet Sheet, answers *Answers) client.
 			MaxArgumentsSize)
 	}
 	return described
+}
+
+// describeDisputedRepairs adds the repairs of one cell that differ. tally gets none of them, so they belong to no question.
+func describeDisputedRepairs(described *client.Questionnaire, answers *Answers, file string) {
+	for rowIndex, row := range described.RejectedRows {
+		for cellIndex := range row.Cells {
+			key := fmt.Sprintf("%s:%d", row.Key, cellIndex+1)
+			if hashes, values := answers.getHistory(described.Template, key, file).listCurrent(); len(values) > 1 {
+				dispute := fmt.Sprintf("people have changed column %d to both %.60q and %.60q, so repair it again", cellIndex+1, values[0], values[1])
+				described.Seen = append(described.Seen, hashes...)
+				described.RejectedRows[rowIndex].Problem += "; " + dispute
+				described.Error += fmt.Sprintf("\nrow %d: %s", row.Number, dispute)
+			}
+		}
+	}
 }
 
 // DescribeQuestions returns the questions and the error of a reading, in the form of the API.

@@ -208,6 +208,18 @@ func TestRejectedRowIsRepairedOnAnyDevice(t *testing.T) {
 	}
 }
 
+func TestDisputedRepairIsReplacedByOneThatHasSeenIt(t *testing.T) {
+	s, sheet := NewService(eventtest.NewMesh()), Sheet{Content: []byte("site,item,qty\nA,x,many\n")}
+	askQuestions(t, s, sheet, nil, "file:repair:2:3=10")
+	disputed := askQuestions(t, s, sheet, nil, "file:repair:2:3=20")
+	if !strings.Contains(disputed.Error, `"10" and "20"`) || !strings.Contains(disputed.RejectedRows[0].Problem, `"10" and "20"`) {
+		t.Errorf("the questionnaire is %+v; expected both values in its error and in the row's problem", disputed)
+	}
+	expectAnswers(t, s, sheet)
+	askQuestions(t, s, sheet, disputed.Seen, "file:repair:2:3=15")
+	expectAnswers(t, s, sheet, "file:repair:2:3=15")
+}
+
 func TestTooManyAnswersAreExplained(t *testing.T) {
 	s, sheet := NewService(eventtest.NewMesh()), Sheet{Content: []byte("site,item,qty,Remarks\n")}
 	var answers []string
