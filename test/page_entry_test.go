@@ -223,6 +223,7 @@ func TestWebPageRepairsRejectedRowsFromAnotherDevice(t *testing.T) {
 	page.waitForText("#sum-state", "is complete")
 	page.waitForText("#sum-sheets", `has changed "abt 50" in row 2 to "50,5"`)
 	requireItemTotals(t, users[2], "Oil 4, Rice 50.5")
+	page.waitForCondition(`!document.querySelector("#sum-sheets").textContent.includes("keeps the day incomplete")`)
 }
 
 func TestWebPageCorrectsASheetFromTheSum(t *testing.T) {
@@ -302,4 +303,17 @@ func TestWebPageIgnoresASlowSecondTapOnATypedDelivery(t *testing.T) {
 	page.waitForState("Counted for")
 	page.waitForCondition(`decisionCount === 1`)
 	requireItemTotals(t, u, "Rice 800")
+}
+
+func TestWebPageOffersAResentFileAsTheRepairOfARejectedOne(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	page := openPage(t, u)
+	page.submitFile("stock.csv", "", "site,item,quantity,unit\nHilltop,Rice,many,kg\n")
+	page.waitForState("Not counted")
+	page.submitFile("stock.csv", "", formatSheet("Hilltop", 30))
+	page.waitForText(newestCard, "keeps the day incomplete")
+	page.pressButton("This one repairs it")
+	page.waitForCondition(`!document.querySelector("#uploads").textContent.includes("keeps the day incomplete")`)
+	requireItemTotals(t, u, "Rice 30")
 }

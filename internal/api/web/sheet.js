@@ -107,11 +107,20 @@ function createComparison(sheet, other, decide) {
  * @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */
 function createRepairOffers(sheet, decide) {
   if (sheet.state !== "counted" || !sheet.name) return [];
-  return [...knownSheets.values()].filter(({ state, name, day }) => state === "rejected" && name === sheet.name && day === sheet.day).map(({ id }) => (
-    createContainer("div", "notice warning", [
-      createElement("span", "A rejected file with this name keeps the day incomplete."),
-      createButton("This one repairs it", () => decide(() => decideSheet(sheet, "replacement", [["other_id", id]]))),
-    ])));
+  return [...knownSheets.values()].filter(({ state, name, day }) => state === "rejected" && name === sheet.name && day === sheet.day).map(({ id }) => {
+    const offer = createContainer("div", "", []);
+    // An answer or a repair counts a rejected sheet under a new ID, so the known state of the old ID may be stale.
+    getSheet(id).then((latest) => {
+      knownSheets.set(id, latest);
+      if (latest.state !== "rejected") return offer.remove();
+      offer.className = "notice warning";
+      offer.append(
+        createElement("span", "A rejected file with this name keeps the day incomplete."),
+        createButton("This one repairs it", () => decide(() => decideSheet(sheet, "replacement", [["other_id", id]]))),
+      );
+    }, console.error);
+    return offer;
+  });
 }
 
 /** Fills in the state line of a card with the elements of createState, and keeps the card's focus and open result.
