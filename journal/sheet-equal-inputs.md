@@ -31,3 +31,9 @@ A minimum distance between two modification times would spare a question after a
 ## A second delivery with other rows is still asked about
 
 Dropping that question was proposed, because a second truck for a site is ordinary. But `waybill.csv` with 100 kg followed by `truck.csv` with 120 kg is both a second truck and a renamed correction, with the same devices and times. The release before events counted 220 kg there, which was one of its ordinary wrong answers. So the question stays, and a waybill column or `--add --separate` avoids it.
+
+## A copy of a sheet that was removed
+
+An independent test found one more case. A delivery had the waybill number 1042 by mistake, and was corrected to 1041. The real 1042, with the same ration, was folded into the replaced sheet and lost. The same happened to a count that was first entered for the wrong site.
+
+A file now repeats a removed sheet only if it has its source or its modification time, or if the removal has seen it. A replacement that keeps the sites and numbers still absorbs copies from any device, unless their file was saved again. The modification time also lets a correction go back to any earlier version, which was refused as an old command.

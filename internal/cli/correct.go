@@ -31,7 +31,10 @@ func (c *correctCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	batch := &batch{console: console, session: session, queues: c.Queue, makeSheetOptions: func(string) client.SheetOptions {
-		return client.SheetOptions{Name: filepath.Base(c.Input), Replaces: string(c.ID), ChangesSites: c.OtherSites, IsDelivery: c.Add, NeedsVerification: c.Verify}
+		return client.SheetOptions{
+			Name: filepath.Base(c.Input), Replaces: string(c.ID), ChangesSites: c.OtherSites, IsDelivery: c.Add, NeedsVerification: c.Verify,
+			ModifiedMillis: readModifiedMillis(c.Input),
+		}
 	}}
 	return batch.submitItems(ctx, []batchItem{{path: c.Input}}, 1)
 }

@@ -46,11 +46,17 @@ func (f *idFlags) makeSheetOptions(path string, needsVerification bool) client.S
 		name = filepath.ToSlash(filepath.Clean(path))
 	}
 	options := client.SheetOptions{Name: name, Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
-	options.NeedsVerification = needsVerification
-	if info, err := os.Stat(path); err == nil && name != "" && info.Mode().IsRegular() {
-		options.ModifiedMillis = info.ModTime().UnixMilli()
-	}
+	options.NeedsVerification, options.ModifiedMillis = needsVerification, readModifiedMillis(path)
 	return options
+}
+
+// readModifiedMillis returns 0 unless path names a regular file.
+func readModifiedMillis(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil || path == stdinPath || !info.Mode().IsRegular() {
+		return 0
+	}
+	return info.ModTime().UnixMilli()
 }
 
 func (f *idFlags) makeJobID(session *session, program client.Program, input []byte, parameters *client.Parameters) string {

@@ -143,10 +143,10 @@ function showProblems({ site, waybill, isDelivery, rows }) {
 function makeUpload(entry) {
   const { token, isDelivery, site, waybill, day, rows, target } = entry;
   const waybills = isDelivery && waybill ? [waybill] : [];
-  const content = new Blob(formatCsv([
+  const content = new File(formatCsv([ // its modification time tells a new count from an old one
     ["site", "item", isDelivery ? "quantity received" : "stock on hand", "unit", ...waybills.map(() => "waybill")],
     ...rows.map(({ item, quantity, unit }) => [site, item, normalizeQuantity(quantity), unit, ...waybills]),
-  ]), { type: "text/csv" });
+  ]), "entry.csv", { type: "text/csv" });
   return {
     program: SHEET_PROGRAM, entry, token, content, name: isDelivery ? `${site}, delivery ${token.slice(0, 6)}` : `${site}, count`,
     // A count that equals yesterday's was typed again, and is no stale file.

@@ -188,7 +188,7 @@ func (r *sending) describeSent(loaded *snapshot, isNew bool) client.Sheet {
 		state.Reason = "it was first sent as a stock count, and stays one until `ceres correct --add`"
 	}
 	if state.Repeated && state.IsDelivery && state.State == client.SheetCounted && state.Reason == "" && r.Event.Sheet == "" && isNew {
-		state.Reason = "if this is another delivery with the same rows, send it under another file name"
+		state.Reason = "if this is another delivery with the same rows, give it another waybill number"
 	}
 	return state
 }

@@ -39,7 +39,7 @@ func (f *file) isReceived() bool {
 // foldCopies creates the sheets. files is in order.
 func (r *Resolution) foldCopies(files []*file) {
 	keys, byKey := makeContentKeys(files), map[copyKey][]*sheet{}
-	isReceivedKey := map[string]bool{}
+	isReceivedKey, removals := map[string]bool{}, r.indexRemovals()
 	for _, f := range files {
 		isReceivedKey[keys.getKey(f)] = isReceivedKey[keys.getKey(f)] || f.Report.Kind == supply.KindReceived
 	}
@@ -51,7 +51,7 @@ func (r *Resolution) foldCopies(files []*file) {
 			continue
 		}
 		key := copyKey{FindScope(f.ID, f.day, ""), keys.getKey(f), f.assignment}
-		isMatch := func(s *sheet) bool { return r.isCopy(f, s) && !r.isAbandoned(s, f) }
+		isMatch := func(s *sheet) bool { return r.isCopy(f, s) && !r.isAbandoned(s, f) && !removals.mayBeGenuine(f, s) }
 		index := slices.Index(byKey[key], r.findSheet(f.sent.Sheet)) // a recount stays with its own sheet
 		if index < 0 || !isMatch(byKey[key][index]) {
 			index = slices.IndexFunc(byKey[key], isMatch)
@@ -74,11 +74,17 @@ func (r *Resolution) foldCopies(files []*file) {
 			original.sheet.addFiles(f)
 		}
 	}
-	r.foldIntoAssigned(keys)
-	for _, sheets := range byKey {
-		sheets = slices.DeleteFunc(sheets, func(s *sheet) bool { return s.files[0].sheet != s })
+	r.foldIntoAssigned(keys, removals)
+	equals := map[copyKey][]*sheet{}
+	for _, s := range r.sheets {
+		key := copyKey{scope: FindScope(s.files[0].ID, s.day, ""), content: keys.getKey(s.files[0])}
+		equals[key] = append(equals[key], s)
+	}
+	for _, sheets := range equals {
 		for _, s := range sheets {
-			s.equals = sheets
+			if s.equals = sheets; s.files[0].assignment != nil { // a person has put it there
+				s.equals = slices.DeleteFunc(slices.Clone(sheets), func(other *sheet) bool { return other.files[0].assignment != s.files[0].assignment })
+			}
 		}
 	}
 	for _, s := range r.sheets {
@@ -150,7 +156,7 @@ func (r *Resolution) findRoot(f, other *file) (root *file, isShared bool) {
 
 // foldIntoAssigned folds a sheet that no event names into an equal one that was assigned to its day.
 // A stock count also follows an equal one that has left its day: if that is wrong, its site is reported as silent.
-func (r *Resolution) foldIntoAssigned(keys contentKeys) {
+func (r *Resolution) foldIntoAssigned(keys contentKeys, removals *removalIndex) {
 	assigned, isNamed := map[string][]*sheet{}, map[*sheet]bool{}
 	for _, s := range r.sheets {
 		if first := s.files[0]; first.assignment != nil {
@@ -176,7 +182,8 @@ func (r *Resolution) foldIntoAssigned(keys contentKeys) {
 		}
 		for _, original := range assigned[keys.getKey(first)] {
 			hasLeft := slices.Contains(original.files[0].allDays, s.day) && !first.isReceived() && !original.files[0].isReceived()
-			if (original.day == s.day || hasLeft) && r.isCopy(first, original) {
+			mayBeGenuine := slices.ContainsFunc(s.files, func(f *file) bool { return removals.mayBeGenuine(f, original) })
+			if (original.day == s.day && !mayBeGenuine || original.day != s.day && hasLeft) && r.isCopy(first, original) {
 				original.addFiles(s.files...)
 				return true
 			}

@@ -63,6 +63,9 @@ func (r *Resolution) repeatsCorrection(sent *Event, known, target *sheet) bool {
 	if intended := known.findLink(target); intended != nil && intended.isActive && !intended.isEffective && !known.isWithdrawn && sent.IsWhole && !intended.isWhole {
 		return false
 	}
+	if !slices.ContainsFunc(known.files, func(f *file) bool { return f.sent.Sheet != "" && !isSavedAgain(sent, f.sent) }) {
+		return false // a person has written the file anew
+	}
 	return slices.ContainsFunc(known.files, func(f *file) bool {
 		named := r.findSheet(f.sent.Sheet)
 		return named != nil && named != known && (named == target || !target.isCurrent() && slices.Contains(named.listVersions(), target))
