@@ -18,8 +18,10 @@ const (
 	// Publications are limited to one in each publicationInterval, after a burst.
 	publicationInterval, publicationBurst = time.Second, 16
 
-	// Another process with this device's ID runs if it overtakes rivalCount publications, within rivalPeriod of each other.
-	rivalCount, rivalPeriod = 20, 5 * time.Second
+	// A sequence number that is less than markerWindow above a marker continues from it; see recordRival.
+	markerWindow = 1 << 16
+	// rivalPeriod lets two processes with a direct path first decide by their priorities which one keeps the ID.
+	rivalPeriod = 5 * time.Second
 
 	maxSuspectCount = 16
 	maxTableSize    = 16384
@@ -167,17 +169,20 @@ func (r *Router) applyUpdate(change update, sourceTableID uint32, now time.Durat
 
 // recordRival detects a clone that the view lists. The protocol cannot, if no direct path joins the two processes,
 // because a relayed datagram names only their common ID.
+//
+// Rival may be left over from a dead process. So this one skips to a marker, a sequence number that depends on its
+// random incarnation. Only a process that has received that continues from it, however long the exchange takes.
 func (r *Router) recordRival(rival *advertisement, now time.Duration) {
 	state := &r.publisher
-	if r.isListed || !isListed(r.members, rival) || rival.sequence < state.sequence || state.isDue {
-		return
-	}
-	if now-state.overtakenAt > rivalPeriod {
-		state.overtakenCount = 0
-	}
-	state.overtakenAt = now
-	state.overtakenCount++
-	if state.overtakenCount == rivalCount {
+	switch {
+	case r.isListed || !isListed(r.members, rival) || rival.sequence < state.sequence:
+	case state.rival != rival.incarnation || rival.sequence-state.marker >= markerWindow:
+		state.marker = rival.sequence + markerWindow + uint64(uint32(r.self.Incarnation))
+		state.sequence, state.rival, state.rivalProvenAt = state.marker, rival.incarnation, 0
+	case state.rivalProvenAt == 0:
+		state.rivalProvenAt = now
+	case now-state.rivalProvenAt >= rivalPeriod:
+		state.rival = 0
 		r.host.ReportClone()
 	}
 }
@@ -205,9 +210,11 @@ type publisher struct {
 	isDue                bool
 	isOvertaken          bool // by an advertisement that the next one must replace
 	publishedAt, renewAt time.Duration
-	overtakenAt          time.Duration
-	overtakenCount       int
 	budget               tokenBucket
+	// rival is the listed incarnation for which marker was chosen. It first continued from marker at rivalProvenAt, or that is 0.
+	rival         model.Incarnation
+	marker        uint64
+	rivalProvenAt time.Duration
 }
 
 func (r *Router) makeAdvertisement(now time.Duration) *advertisement {
