@@ -50,7 +50,9 @@ type recomputation struct {
 	roundCount       int
 	// workers holds the devices that have finished a run.
 	workers []model.DeviceID
-	rerun   *rerun
+	// timeoutCount of those runs have reached the time limit. Only recomputationLifetime bounds them.
+	timeoutCount int
+	rerun        *rerun
 
 	roundTimer, answerTimer, lifetimeTimer machine.Timer
 }
@@ -183,7 +185,7 @@ func (r *recomputation) offerOrRerun() {
 		r.stage = stageOffering
 		r.queryGroup()
 		r.checkReplies()
-	case len(r.workers) == maxRecomputationRuns || !r.scheduler.workers.hasEligibleWorker(target):
+	case len(r.workers)-r.timeoutCount == maxRecomputationRuns || !r.scheduler.workers.hasEligibleWorker(target):
 		r.env.Logger.Warn("no worker has reproduced a lost output", "job_id", r.job.ID, "run_count", len(r.workers))
 		r.end()
 	default:
@@ -197,7 +199,11 @@ func (r *recomputation) handleResult(worker *model.Member, result wire.RunResult
 		r.env.Host.FetchBlobs([]model.BlobRef{r.Ref}, []model.Peer{worker.Peer}, func(error) { r.offerOrRerun() })
 		return
 	}
-	r.platform = r.scheduler.workers.findUntriedPlatform(r.workers)
+	if result.Limit == model.LimitTime {
+		r.timeoutCount++ // The job has once finished in time, so the result depends on the worker's speed, not on its platform.
+	} else {
+		r.platform = r.scheduler.workers.findUntriedPlatform(r.workers)
+	}
 	r.offerOrRerun()
 }
 

@@ -128,6 +128,10 @@ func (s *Scheduler) handleRerunStatus(status *wire.RerunStatus) {
 	switch r := s.reruns[status.ID]; {
 	case r == nil:
 	case status.IsDeclined:
+		if r.isAccepted && isSlow(r.worker) && r.request.Purpose == model.RerunVerification {
+			// Its failure confirms nothing (O3) and would recur, and each accepted run postpones the timeout of checkVerification.
+			r.target.excluded = slices.Concat(r.target.excluded, []model.DeviceID{r.worker.Device})
+		}
 		r.replaceWorker()
 	case status.Result == nil:
 		r.isAccepted, r.unansweredCount, r.answeredAt = true, 0, s.env.Now()
