@@ -37,3 +37,5 @@ Seven nodes on field links, 1,084 sheets, medians of 21 on a busy machine:
 On 24 nodes the first row was 215 ms and the second 455 ms, because a proven "not found" then needs a barrier of the whole mesh. The second is the usual sheet: it has an item of two words.
 
 Running the job on cached answers, and counting again if they prove outdated, would leave a wrong total after a crash between the two. So a sender reads its hints from a majority of their group without the barrier. That misses a hint only on a device that has just been cut off, whose job then fails or waits. A read of a sheet's state and a decision keep the barrier, because they may write nothing.
+
+That gave 272 ms, of which 60 are the hint and about 215 the job with its claims. Letting the claims wait for their commit instead of their saving changed nothing, so the rest is unexplained, and the target of 250 is missed for such sheets above 16 members.
