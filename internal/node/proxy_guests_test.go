@@ -40,6 +40,7 @@ func TestProxyGivesAGuestNoBlobForItsDigest(t *testing.T) {
 	defer member.driver.Load().blobs.Pin(spec.Input)()
 
 	shared := model.Spec{Program: spec.Program, Input: model.MakeBlobRef(nil), Parameters: (&model.ParameterValues{SharedInputs: []model.BlobRef{spec.Input}}).Encode()}
+	answer.Outcome = new(*answer.Outcome) // The core still reads the original.
 	answer.Outcome.OutputRef = spec.Input
 	for name, test := range map[string]struct {
 		request  wire.ProxyRequest
