@@ -49,6 +49,6 @@ About 6,700 bytes remain below the limit that `TestLargestInputFitsBesideTheModu
 ## What did not help
 
 - A short trip on the largest map takes as long as a long one, so loading dominates. Decoding each window's varints in one loop, without a call for each, changed nothing: 41 to 71 ms before and after, on a busy machine. The commit "route: decode the topology a window at a time" has it. Page faults on 8 MiB of new memory are the next suspect, and were not measured.
-- Turning the collector off gained about 10 ms there and nothing on Leipzig alone, and would need a second setting for text.
+- Turning the collector off gained about 10 ms there and nothing on Leipzig alone, and would need a second setting for text. Commit `c8e871c6` has that setting. In three alternating runs on an idle machine, the command took 298 to 326 ms with it and 298 to 336 without, so it was reverted.
 
 What did help was outside the job: every `ceres run` decompressed and hashed all five built-in modules to learn whether its program was `route`. The recorded digests say that, and the command's CPU time fell from 180 to 89 ms.

@@ -77,7 +77,7 @@ func newChecker(options Options, limits limits) (*checker, error) {
 		doubtList: doubtList{looseWays: map[int]float64{}, roadCounts: []int{0}, ignoredKeys: map[string]bool{}},
 	}
 	c.reader = source.Reader{Sink: c, MaxPositionCount: limits.maxPositionCount, MaxNodeCount: limits.maxNodeCount,
-		NeedsBareNodes: c.role == RoleClosures, OnText: options.OnGarbage}
+		NeedsBareNodes: c.role == RoleClosures}
 	var err error
 	c.answers, err = parseAnswers(options)
 	if err != nil || options.Bounds == "" {
@@ -215,9 +215,6 @@ func (c *checker) hasTentativeEdges(g *graph.Graph) bool {
 
 // buildGraph joins the roads of the text documents and of compiled layers, which only one layer of roads avoids.
 func (c *checker) buildGraph(roadLayers []*graph.Layer, excludedFlags graph.Flags) (*graph.Graph, error) {
-	if c.reader.OnText != nil {
-		c.reader.OnText()
-	}
 	for _, layer := range roadLayers {
 		g := layer.Graph
 		for edge := range int32(len(g.Edges)) {

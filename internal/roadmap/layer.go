@@ -34,8 +34,6 @@ type Options struct {
 	Bounds string
 	// Roads has the road layers, compiled or not, with which a layer of closures is compared. It may be empty.
 	Roads [][]byte
-	// OnGarbage, unless nil, is called before text is read or roads are joined. Reading one compiled layer leaves no garbage.
-	OnGarbage func()
 }
 
 // Layer is a checked map.

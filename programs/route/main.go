@@ -20,7 +20,8 @@ import (
 var errNoRoute = errors.New("no passable route")
 
 func main() {
-	debug.SetGCPercent(-1) // A trip on one compiled layer leaves little garbage, and collecting would take a fifth of its time.
+	// The network's arrays take half of a job's memory, so garbage may not double the heap.
+	debug.SetGCPercent(20)
 	err := planRoute(os.Stdin, os.Stdout, os.Getenv("CERES_CLOSURES"), os.Args[1:]...)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "route:", err)
@@ -31,17 +32,12 @@ func main() {
 	}
 }
 
-// startCollector allows little garbage, because the network's arrays take half of a job's memory.
-func startCollector() { debug.SetGCPercent(20) }
-
 // planRoute repeats closuresVersion in the output, unless it is "".
 func planRoute(input io.Reader, output io.Writer, closuresVersion string, arguments ...string) error {
 	r, err := parseArguments(arguments)
 	if err != nil {
 		return err
 	}
-	hasGarbage := false
-	r.options.OnGarbage = func() { hasGarbage = true; startCollector() }
 	m, err := roadmap.Load(input, r.options)
 	if err != nil {
 		return err
@@ -53,10 +49,7 @@ func planRoute(input io.Reader, output io.Writer, closuresVersion string, argume
 	if m.Graph == nil {
 		return cmp.Or(m.CheckRoads(), errors.New("the input has no road; give the map as the input, or name a published one with --shared"))
 	}
-	if hasGarbage || len(r.stops) > 2 || r.tableRows != nil || countBytes(m.GetClosures()) > largeClosureSize {
-		startCollector()
-		runtime.GC() // lets the search reuse the memory of the check
-	}
+	runtime.GC() // lets the search reuse the memory of the check
 	p := newPlanner(m, r.profileIndex, r.stops)
 	if r.tableRows != nil {
 		return p.writeTable(output, r.tableRows)

@@ -54,13 +54,6 @@ func releaseMemory(closures graph.Shapes) {
 	}
 }
 
-func countBytes(layers []graph.Shapes) (size int) {
-	for _, chunk := range slices.Concat(layers...) {
-		size += len(chunk)
-	}
-	return size
-}
-
 func (p *planner) hasOpenRoad() bool {
 	return slices.ContainsFunc(p.graph.Edges, func(e graph.Edge) bool { return e.Access&p.access != 0 })
 }

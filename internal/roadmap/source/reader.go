@@ -41,8 +41,6 @@ type Reader struct {
 	Bounds *geo.Box
 	// NeedsBareNodes passes on the nodes that have no tag and belong to no way.
 	NeedsBareNodes bool
-	// OnText, unless nil, is called before each run of text documents.
-	OnText func()
 	// DocumentCount is the number of finished documents.
 	DocumentCount int
 
@@ -57,11 +55,7 @@ func (r *Reader) ReadDocuments(source io.Reader) error {
 
 func (r *Reader) readInput(in *input, isTranscoded bool) (err error) {
 	for err == nil {
-		prefix := in.skipSpace()
-		if r.OnText != nil && len(prefix) > 0 && !bytes.HasPrefix(prefix, []byte(CompiledPrefix)) {
-			r.OnText()
-		}
-		switch {
+		switch prefix := in.skipSpace(); {
 		case len(prefix) == 0 && errors.Is(in.err, io.EOF):
 			return nil
 		case len(prefix) == 0:
