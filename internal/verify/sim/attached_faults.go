@@ -76,8 +76,8 @@ func (s *simulation) verifyAttachedDevices() {
 	s.awaitProxies("the end of the faults")
 	for _, target := range s.attachedSlots {
 		job := s.createJob()
-		// findRecoverableExemption omits blocked shards while no member has a worker.
-		if s.getReachableRegion().findShardExemption(job.key.GetShard()) == exemptionShardBlocked {
+		// findRecoverableExemption omits the exemptions of shards while no member has a worker.
+		if s.getReachableRegion().findShardExemption(job.key.GetShard()) != "" {
 			continue
 		}
 		if !s.runUntil(history.CommitTimeout, func() bool { return s.requestAnswer(target.device.process, job, nil, 0).State == model.StateNotFound }) {
