@@ -8,6 +8,7 @@ A search of 10,000 seeds at 5c05d3bf had six `no-progress` failures, where 20,00
 | fde73686, from 7900000 | 10,000 | 1 clone, 1 `majority-evicted` |
 | With the first three fixes, from 8100000 | 20,000 | 1 verification, 1 takeover by a weak core (already a known issue) |
 | With all four, from 8200000 | 15,000 | 2 of the checker, 1 late endless job |
+| With the corrected check, from 8300000 | 10,000 | 1 clone with dormant routers |
 
 ## A clone was never detected
 
@@ -34,3 +35,5 @@ Seeds 8205905 and 8207793. An attached device could not read a shard with the ex
 ## Open
 
 Seeds 7904473, 7908231 and 8209765. An endless job takes 10 s, twice that with verification, and 25 s on a small core. Two or three of its workers were paused or stopped in turn while a majority stayed stable, and each successor started anew after waiting in a queue. P4 has no exception for that. Running a late job on several workers at once would help, but J1 allows one lease holder. That was not tried.
+
+Seed 8306067, at fde73686 too. A clone and its original in one site reached both other members, but not each other. No member was closed, so all routers stayed dormant and published no advertisement. The unlisted process never joined, while the mesh worked. It could activate its router once its probes of the listed address go unanswered, but so would every device that has moved. That was not tried.
