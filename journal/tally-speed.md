@@ -26,7 +26,7 @@ The modules ran alternately in one sandbox, on a busy machine. Each figure is th
 | No nil checks in the runtime | 3.5 | 7.7 | 13.2 | 25.9 | 4,091 |
 | Rejected: the earlier collector | 3.3 | 7.5 | 12.5 | 26.3 | 4,051 |
 
-The stack and the collector's settings had about 8% of a small sheet's profile, and removing them gained nothing that I could measure. The earlier collector gained only size, and the largest sheets have under 1 MiB of memory to spare, so I left it. [performance.md](../docs/performance.md#sheets-in-the-sandbox) has the result on a quiet machine, where the factor is larger.
+The stack and the collector's settings had about 8% of a small sheet's profile, and removing them gained nothing that I could measure. The earlier collector gained only size, and the largest sheets have under 1 MiB of memory to spare, so I left it. [performance.md](../docs/performance.md#programs) has the result on a quiet machine, where the factor is larger.
 
 `encoding/csv` allocates a string for each row, needs a second pass for a lone CR, and cannot say that a row is clean. Its replacement is compared with it on 30,000 random texts in each test run. The whole old and new logic also gave the same output, messages and options for 300,000 mutated sheets and workbooks, of which 47,057 count.
 
