@@ -28,6 +28,8 @@ Routing messages of 352 simulated devices until 5 s after they are ready, one se
 
 Real processes, `taskset -c 0-5 ceres bench --nodes 352 --sites 16` with fifteen `routed` camps and one `nat`, alternating: the earlier build was not ready after 95 s in three runs, and this one after 45, 65 and 50 s.
 
+A routed mesh on saturated processors is as before (`taskset -c 0-8 ceres bench --headline --nodes 500 --rate 1000 --duration 15s`, alternating, with other changes in between): it missed 2, 1,621 and 113 of 15,000 jobs before, and 914, 1 and 336 after.
+
 ## What failed
 
 Hiding devices exposed four assumptions that their advertisements had covered. The test of two halves that share only the leader found all but the first, once it ran on 200 seeds: it failed on 16 of 50 at first, on 2 of 150 before the change, and on 1 of 150 in the end.
