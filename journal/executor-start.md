@@ -10,6 +10,8 @@
 | **The entry holds the module without bodies, and has a CRC-32C** | 44, 46, 45 |
 | And no `FreeOSMemory` after the load | 44, 46; not adopted |
 
+Alternating with `83571f4` on an idle machine, it took 38, 40 and 40 ms against 114, 100 and 97.
+
 The checksum detects damage only, since a running executor cannot write to the cache, so a CRC is as good.
 
 ## A skeleton must never run

@@ -55,6 +55,24 @@ For the rest of its time a node waits for a datagram. The one machine's phases a
 3. Fewer and cheaper datagrams. At 20,000 jobs/s the mesh already drops second copies and polls, and a job costs 4.6 ms, so the floor is in reach when wake-ups are shared.
 4. Size the lease window by the measured time of a job, and have marks cost less than the job that they serve.
 
+## After the first two changes
+
+Real programs at `4d0a858e`, with [lookups by poll](lookup-by-poll.md) and the faster executor, `tally` and `triage`. These are three runs of 30 s on the one machine, in eight sites behind 10 Mbit/s, so they are not the setting of the column above. [performance.md](../docs/performance.md#programs) compares them with `83571f4`.
+
+| ms; p50/p99 | First run | Second | Third |
+| --- | --- | --- | --- |
+| **Whole job**; its limit is 129 | 229/466 | 225/707 | 227/412 |
+| Client and lookups | 83/253 | 15/271 | 88/243 |
+| Lease | 57/131 | 57/167 | 57/87 |
+| Run | 11/33 | 12/37 | 11/35 |
+| Write; the other members | 64/150; 8/97 | 64/202; 10/109 | 63/120; 8/78 |
+| Largest cause in the slowest 1%, 12 jobs | Lookups 50% | Lookups 58% | Other worker 42%, lookups 33% |
+| Machine: user, kernel, idle | 23, 14, 62% | 22, 14, 64% | 25, 14, 62% |
+
+A node computes for 1.2% of its time, syncs for 0.07%, and sends 0.04 Mbit/s. So the jobs mostly wait, and what stands in the way is coordination: about half of them still make a lookup before their lease. That makes the median 25 ms *slower* than at `83571f4`, which has no closures, although the executors need half the CPU time. The lookup has to overlap the lease.
+
+With `--history 30000`, neither build gave a result. `83571f4` was not ready after 195 s in three runs. `5ae34994` had not finished after 330 s in three, and kept 28 cores busy against 22. At 64 processes both were ready, after 24 and 36 s. I did not trace it.
+
 ## A wrong guess, and a broken check
 
 I expected the register's round trips to dominate the tail. At the median, the lease and the write take 113 ms on one machine and 124 on the 50.
