@@ -160,6 +160,10 @@ func TestLeaderThatReachesOneMemberWorksThroughItAndNamesIt(t *testing.T) {
 	}
 	waitForMesh(t, "the cut", devices)
 	isolated.waitForRelay(others[0], others[1:]...)
+	// The report of the probes changes once a tick, so it can still show the isolation from before the relay.
+	waitUntil(t, "status no longer reports the isolation", func() bool {
+		return !slices.ContainsFunc(isolated.getStatus().Problems, func(problem client.Problem) bool { return problem.Severity == client.SeverityError })
+	})
 	if cause := isolated.waitForProblem("single_relay", client.SeverityWarning).Cause; !strings.Contains(cause, others[0].getHost()) {
 		t.Errorf("cause is %q; expected the relay at %s", cause, others[0].getHost())
 	}
