@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/programs"
@@ -58,7 +59,15 @@ func (d *fieldDevice) waitForProblem(code string, severity client.Severity) (pro
 		}
 		return index >= 0
 	})
-	output, err := d.newCommand(executable, "doctor", "--json", "--data-dir", d.dataDirectory).Output()
+	runDoctor := func() ([]byte, error) {
+		return d.newCommand(executable, "doctor", "--json", "--data-dir", d.dataDirectory).Output()
+	}
+	output, err := runDoctor()
+	if code == "single_relay" && bytes.Contains(output, []byte("peers_unreachable")) {
+		// Probes that were lost before the relay was found show an isolation for one tick of 700 ms.
+		time.Sleep(2 * time.Second)
+		output, err = runDoctor()
+	}
 	if (err != nil) != (severity == client.SeverityError) || !bytes.Contains(output, []byte(code)) {
 		d.t.Errorf("doctor returned %v and %s; expected the %s %s", err, output, severity, code)
 	}
@@ -160,10 +169,6 @@ func TestLeaderThatReachesOneMemberWorksThroughItAndNamesIt(t *testing.T) {
 	}
 	waitForMesh(t, "the cut", devices)
 	isolated.waitForRelay(others[0], others[1:]...)
-	// The report of the probes changes once a tick, so it can still show the isolation from before the relay.
-	waitUntil(t, "status no longer reports the isolation", func() bool {
-		return !slices.ContainsFunc(isolated.getStatus().Problems, func(problem client.Problem) bool { return problem.Severity == client.SeverityError })
-	})
 	if cause := isolated.waitForProblem("single_relay", client.SeverityWarning).Cause; !strings.Contains(cause, others[0].getHost()) {
 		t.Errorf("cause is %q; expected the relay at %s", cause, others[0].getHost())
 	}
